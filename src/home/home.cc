@@ -34,7 +34,7 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
       provisional_(settings, leadership_, expirer_, transport_, server.wait_budget),
       reader_(leadership_, responder_, walker_, mirror_service_, expirer_, provisional_, clock_,
               server.counters, transport_.self(), settings.scan_window_bytes),
-      losers_(leadership_, responder_, expirer_, server.counters),
+      losers_(leadership_, responder_, expirer_, provisional_, server.counters),
       mover_(settings, leadership_, server.move_channel, walker_.routes(), clock_, transport_,
              server.recorder, server.counters),
       receiver_(leadership_, server.move_channel, mover_, server.meter, clock_),
@@ -52,19 +52,20 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
 
 void Home::take(pb::Continuation& continuation, uint64_t witnessed_flush) {
   continuation.clear_pins_seen();
+  if (answer_on_arrival(continuation, witnessed_flush)) return;
   if (may_lose_unlogged(continuation) && id() != kTopGroup) losers_.note_arrival(continuation);
   if (walk::travels(continuation.write().kind())) {
     leadership_.refresh_clocks(clock_.now());
     writer_.note_arrival(continuation);
   }
   if (!needs_confirmation(continuation)) return serve(continuation);
-  if (answer_on_arrival(continuation, witnessed_flush)) return;
   unconfirmed_.add(continuation, leadership_.take_read_ticket());
 }
 
 bool Home::answer_on_arrival(pb::Continuation& read, uint64_t witnessed_flush) {
   const PeerId sender = walk::last_hop(read);
-  if (sender == kNobody || !walk::may_be_answered_on_arrival(read)) return false;
+  if (sender == kNobody || !walk::may_be_answered_on_arrival(read) || !needs_confirmation(read))
+    return false;
   if (!read.has_check() && mover_.is_held(walk::position_of(read))) return false;
   std::string* const replies = provisional_.begin(sender, witnessed_flush);
   if (replies == nullptr) return false;
@@ -147,6 +148,7 @@ bool Home::run(pb::Continuation& continuation) {
   switch (continuation.operation_case()) {
     case pb::Continuation::kWrite:
       if (may_lose_unlogged(continuation) && losers_.answer(continuation, *owned)) return true;
+      if (provisional_.has_begun()) return false;
       return atomic_writes_.write(continuation, *owned, now);
     case pb::Continuation::kOutcomeQuery:
       atomic_writes_.tell_outcome(continuation, *owned);

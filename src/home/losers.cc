@@ -35,8 +35,13 @@ std::optional<Losers::Loss> Losers::judge(const pb::Continuation& write,
 bool Losers::answer(pb::Continuation& write, const group::OwnedBranch& owned) {
   const std::optional<Loss> loss = judge(write, owned);
   if (!loss) {
-    RT_REACHED("home: a write that would have lost on arrival was logged after all");
+    if (!provisional_.has_begun())
+      RT_REACHED("home: a write that would have lost on arrival was logged after all");
     write.mutable_write()->clear_may_lose_unlogged();
+    return false;
+  }
+  if (loss->holder && provisional_.has_begun() &&
+      !provisional_.may_rest_on(loss->holder->expiry, write.age_ms(), /*is_write=*/true)) {
     return false;
   }
   counters_.count_write(write.write().kind());

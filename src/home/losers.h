@@ -13,8 +13,8 @@
 //  3. An attempt is in one place at a time. Servers pass it on or queue it, and never keep a copy
 //     to send again; a packet that comes twice is dropped (net/duplicate_filter.h). So an attempt
 //     that has been answered here is gone, and reaches no log. Refusals rest on the same rule.
-//  4. A marked attempt waits for a majority as a read does, and is judged after that. The home
-//     takes the mark off one that it logs, or that would win when it arrives and so does not wait.
+//  4. A majority confirms the no as it does a read. The home takes the mark off an attempt that it
+//     logs, or that would win when it arrives.
 //
 // Whatever only the log can decide goes to the log: a key that an intent has pinned, and a hold
 // that may have ended. A write loses to a hold only if that lasts beyond the latest that the time
@@ -27,6 +27,7 @@
 
 #include "home/expirer.h"
 #include "home/leadership.h"
+#include "home/provisional_answers.h"
 #include "home/responder.h"
 
 namespace roamtree::home {
@@ -43,21 +44,26 @@ class Losers {
   };
 
   Losers(const Leadership& leadership, Responder& responder, const Expirer& expirer,
-         Counters& counters)
-      : leadership_(leadership), responder_(responder), expirer_(expirer), counters_(counters) {}
+         ProvisionalAnswers& provisional, Counters& counters)
+      : leadership_(leadership),
+        responder_(responder),
+        expirer_(expirer),
+        provisional_(provisional),
+        counters_(counters) {}
 
   // Call this when a marked write arrives. It takes the mark off, unless the write would lose now.
   void note_arrival(pb::Continuation& write) const;
   // Empty unless the write would surely lose, if it were applied now. `owned` holds its key.
   std::optional<Loss> judge(const pb::Continuation& write, const group::OwnedBranch& owned) const;
   // Call this for a marked write when a lookup of its key could be answered. Answers it if it
-  // loses. Otherwise takes its mark off, and returns false.
+  // loses, and may be told so yet. Otherwise returns false, and takes its mark off if it may win.
   bool answer(pb::Continuation& write, const group::OwnedBranch& owned);
 
  private:
   const Leadership& leadership_;
   Responder& responder_;
   const Expirer& expirer_;
+  ProvisionalAnswers& provisional_;
   Counters& counters_;
 };
 
