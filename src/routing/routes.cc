@@ -10,6 +10,8 @@ namespace {
 // A copy of the top branch is up to a second old, and the top branch hears of a move a little late.
 constexpr Duration kLongestContradiction = 3s;
 constexpr size_t kMostContradictions = 1024;
+// Putting so many routes into the index costs about what it saves one lookup.
+constexpr size_t kRoutesIndexedPerFind = 2;
 
 std::string_view high_of(const Routes::Stretch& stretch) { return stretch.high; }
 
@@ -49,9 +51,33 @@ pb::Route make_route(const KeyRange& range, Owner owner) {
 }
 
 std::optional<Owner> Routes::find(Position at) const {
+  if (!index_ && ++finds_without_index_ > map_.size() / kRoutesIndexedPerFind) build_index();
+  if (index_) {
+    if (const std::optional<Owner> owner = index_->find(at.key)) return owner;
+  }
   const auto found = find_interval(map_, at, high_of);
   if (found == map_.end()) return std::nullopt;
   return found->second.owner;
+}
+
+void Routes::build_index() const {
+  std::optional<Owner> first;
+  RouteIndex<Owner>::Boundaries boundaries;
+  for (const auto& [low, stretch] : map_) {
+    if (!boundaries.empty() && boundaries.back().first == low) boundaries.pop_back();
+    if (low.empty()) {
+      first = stretch.owner;
+    } else {
+      boundaries.emplace_back(low, stretch.owner);
+    }
+    if (!stretch.high.empty()) boundaries.emplace_back(stretch.high, std::nullopt);
+  }
+  index_.emplace(first, boundaries);
+}
+
+void Routes::drop_index() {
+  index_.reset();
+  finds_without_index_ = 0;
 }
 
 std::string_view Routes::start_of(Position at) const {
@@ -85,6 +111,7 @@ bool Routes::learn(const KeyRange& range, Owner owner) {
     cursor = entry->second.high;
   } while (cursor != range.high);
   coalesce(range);
+  if (changed) drop_index();
   return changed;
 }
 
@@ -117,6 +144,7 @@ void Routes::yield_if_contradicted(const tree::Node& top_leaf, Position at, Inst
   split_at(low);
   if (!high.empty()) split_at(high);
   map_.erase(map_.lower_bound(low), high.empty() ? map_.end() : map_.lower_bound(high));
+  drop_index();
   learn(top_leaf);
 }
 
@@ -127,6 +155,7 @@ void Routes::trim(size_t most) {
     if (entry == map_.end()) entry = map_.begin();
     trim_from_ = entry->second.high;
     map_.erase(entry);
+    drop_index();
   }
 }
 

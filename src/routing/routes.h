@@ -14,6 +14,7 @@
 #include "base/key_ranges.h"
 #include "base/keys.h"
 #include "proto/walk.pb.h"
+#include "routing/route_index.h"
 #include "tree/node.h"
 
 namespace roamtree::routing {
@@ -64,10 +65,15 @@ class Routes {
   const Map& all() const { return map_; }
 
  private:
+  void build_index() const;
+  void drop_index();
   void split_at(const std::string& key);
   void coalesce(const KeyRange& range);
 
   Map map_;
+  // After a change, it is built again once enough lookups have gone without it to pay for that.
+  mutable std::optional<RouteIndex<Owner>> index_;
+  mutable size_t finds_without_index_ = 0;
   std::string trim_from_;
   // Since when the top branch has contradicted a route, by the route's group and epoch.
   absl::btree_map<std::pair<GroupId, uint64_t>, Instant> contradicted_;

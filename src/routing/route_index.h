@@ -1,0 +1,75 @@
+// A flat copy of the routes (routes.h), in which the owner of nearly any key is found by comparing
+// integers. Every operation looks up its route, and in an ordered map of strings that takes several
+// times the instructions and the cache misses.
+//
+// A key's head is the 16 bytes that follow the prefix which all boundaries share. Keys with
+// different heads are ordered as their heads are. A key with the head of a boundary is not found.
+#pragma once
+
+#include <absl/numeric/int128.h>
+#include <endian.h>
+
+#include <algorithm>
+#include <array>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "tree/encoding.h"
+
+namespace roamtree::routing {
+
+template <typename Value>
+class RouteIndex {
+ public:
+  // In ascending order: a key, and what holds from there to the next one.
+  using Boundaries = std::vector<std::pair<std::string_view, std::optional<Value>>>;
+
+  // `first` holds below all the boundaries, none of which is the empty key.
+  RouteIndex(std::optional<Value> first, const Boundaries& boundaries) : values_{first} {
+    if (boundaries.empty()) return;
+    const std::string_view least = boundaries.front().first;
+    prefix_ = least.substr(0, tree::shared_prefix_size(least, boundaries.back().first));
+    heads_.reserve(boundaries.size());
+    values_.reserve(boundaries.size() + 1);
+    for (const auto& [key, value] : boundaries) {
+      heads_.push_back(head_of(key));
+      values_.push_back(value);
+    }
+  }
+
+  // What holds at `key` and just before it. Empty if nothing does, or if the index cannot tell.
+  std::optional<Value> find(std::string_view key) const {
+    if (key.empty() || (!prefix_.empty() && !key.starts_with(prefix_))) return std::nullopt;
+    if (heads_.empty()) return values_.front();
+    const absl::uint128 head = head_of(key);
+    // A binary search without branches, which would be mispredicted.
+    size_t at = 0;
+    for (size_t left = heads_.size(); left > 1; left -= left / 2) {
+      at += left / 2 * static_cast<size_t>(heads_[at + left / 2] <= head);
+    }
+    if (heads_[at] == head) return std::nullopt;
+    return values_[at + static_cast<size_t>(heads_[at] < head)];
+  }
+
+ private:
+  absl::uint128 head_of(std::string_view key) const {
+    key.remove_prefix(prefix_.size());
+    std::array<char, sizeof(absl::uint128)> padded{};
+    const char* bytes = key.data();
+    if (key.size() < padded.size()) {
+      std::ranges::copy(key, padded.begin());
+      bytes = padded.data();
+    }
+    return absl::MakeUint128(be64toh(tree::load<uint64_t>(bytes)),
+                             be64toh(tree::load<uint64_t>(bytes + sizeof(uint64_t))));
+  }
+
+  std::string prefix_;
+  std::vector<absl::uint128> heads_;
+  // One more than there are heads.
+  std::vector<std::optional<Value>> values_;
+};
+
+}  // namespace roamtree::routing
