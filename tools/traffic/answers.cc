@@ -108,14 +108,25 @@ Fault AnswerChecker::check_rows(Key from, std::optional<Key> until, const Rows& 
   return check_ascending(from, until, rows, {});
 }
 
-[[gnu::flatten]] Fault AnswerChecker::check_ascending(Key from, std::optional<Key> until,
-                                                      const Rows& rows, Instant sent) const {
+Fault AnswerChecker::check_ascending(Key from, std::optional<Key> until, const Rows& rows,
+                                     Instant sent) const {
+  // The loop is compiled apart for small keys, which have no items, and so is much shorter.
+  const auto small = [](std::string_view key) { return Records::decode_small(key); };
+  const auto any = [this](std::string_view key) { return records_.decode(key); };
+  return records_.has_small_keys() ? check_decoded(small, from, until, rows, sent)
+                                   : check_decoded(any, from, until, rows, sent);
+}
+
+template <typename Decode>
+[[gnu::flatten]] Fault AnswerChecker::check_decoded(Decode decode, Key from,
+                                                    std::optional<Key> until, const Rows& rows,
+                                                    Instant sent) const {
   constexpr Fault kMissed = "a scan missed a key that nobody deletes";
   // The next seat that must come.
   uint64_t expected = Seating::next_always_held(seating_.seats_below(from));
   size_t own_keys_left = until ? own_.count_present(from, *until, sent) : 0;
   for (const RowView row : rows) {
-    const std::optional<Key> key = records_.decode(row.key);
+    const std::optional<Key> key = decode(row.key);
     if (!key) return kStrangeKey;
     if (*key < from) return "a scan's rows are out of order, repeated or below its range";
     if (until && *key >= *until) return "a scan's rows are out of order or above its range";

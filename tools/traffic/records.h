@@ -50,7 +50,10 @@ class Records {
 
   std::string encode(Key key) const;
   std::optional<Key> decode(std::string_view bytes) const {
-    if (drawn_keys_ || format_ != Format::kSmall) return decode_text_or_drawn(bytes);
+    return has_small_keys() ? decode_small(bytes) : decode_text_or_drawn(bytes);
+  }
+  bool has_small_keys() const { return !drawn_keys_ && format_ == Format::kSmall; }
+  static std::optional<Key> decode_small(std::string_view bytes) {
     if (bytes.size() != kSmallKeyBytes) return std::nullopt;
     return Key{be64toh(tree::load<uint64_t>(bytes.data())),
                be64toh(tree::load<uint64_t>(&bytes[8]))};
