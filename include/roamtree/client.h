@@ -346,6 +346,10 @@ class Client {
 
   // For a client without its own thread: sends, receives and runs callbacks until `deadline`.
   void run_until(std::chrono::steady_clock::time_point deadline);
+  // The same, but if calls begun at `deadline` would only wait for the next packet, it goes on
+  // until that is about to leave, some milliseconds later. A program that then begins the calls
+  // which it has gathered wakes less often, and its calls leave just as soon.
+  void run_until_ready_to_send(std::chrono::steady_clock::time_point deadline);
 
   ClientCounters counters() const;
 

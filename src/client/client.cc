@@ -70,8 +70,36 @@ struct Setup {
   net::LoopSettings loop;
 };
 
+enum class Until { kDeadline, kReadyToSend };
+
 Result& result_of(Result& result) { return result; }
 Result& result_of(Explanation& explanation) { return explanation.result; }
+
+// Passes everything on to an engine. But from a given time it ends the loop's run instead of taking
+// a turn, so that the caller can add its calls to the packet which that turn would have sent.
+class YieldingProcess final : public Process {
+ public:
+  YieldingProcess(Engine& engine, net::EventLoop& loop, Instant from)
+      : engine_(engine), loop_(loop), from_(from) {}
+
+  void receive(LinkId from, std::string_view packet) override { engine_.receive(from, packet); }
+  void link_closed(LinkId link, bool ever_connected) override {
+    engine_.link_closed(link, ever_connected);
+  }
+  Instant turn() override {
+    const Instant now = loop_.clock().now();
+    if (now < from_) return engine_.turn();
+    // The turn is owed, so the next run must not begin with a pause.
+    loop_.note_task();
+    loop_.stop();
+    return now;
+  }
+
+ private:
+  Engine& engine_;
+  net::EventLoop& loop_;
+  const Instant from_;
+};
 
 // An engine and its loop, which belong to the process that made them.
 class Runner {
@@ -151,13 +179,14 @@ class Runner {
     return future.get();
   }
 
-  void run_for_caller(std::chrono::steady_clock::time_point deadline) {
+  void run_for_caller(std::chrono::steady_clock::time_point deadline, Until until) {
     RT_CHECK(!own_thread_ && !is_in_callback());
     const auto now = std::chrono::steady_clock::now();
     const Instant start = loop_.clock().now();
     if (!thrown_) {
       stops_at_throw_ = true;
-      run_until(start + std::min(std::max(deadline, now) - now, kNever - start));
+      const Instant end = start + std::min(std::max(deadline, now) - now, kNever - start);
+      until == Until::kDeadline ? run_until(end) : run_until_ready_to_send(start, end);
       stops_at_throw_ = false;
     }
     if (thrown_) std::rethrow_exception(std::exchange(thrown_, nullptr));
@@ -191,9 +220,20 @@ class Runner {
     return settings;
   }
 
-  void run_until(Instant deadline) {
+  void run_until_ready_to_send(Instant now, Instant deadline) {
+    // What the caller has brought leaves first, and that sets the time of the next packet.
+    run_until(now);
+    if (thrown_) return;
+    const Engine::Departure next = engine_.next_departure();
+    YieldingProcess yielding(engine_, loop_, std::max(deadline, next.earliest));
+    run(yielding, std::max({deadline, next.latest, loop_.resume_at()}));
+  }
+
+  void run_until(Instant deadline) { run(engine_, deadline); }
+
+  void run(Process& process, Instant deadline) {
     running_on_ = std::this_thread::get_id();
-    loop_.run_until(engine_, deadline);
+    loop_.run_until(process, deadline);
     running_on_ = std::thread::id();
   }
 
@@ -279,6 +319,12 @@ class Client::Impl {
       result_of(answer).message += " Begin the next call later, and not from a callback.";
     }
     run_in_order([done = std::move(done), answer = std::move(answer)] { done(answer); });
+  }
+
+  void run_for_caller(std::chrono::steady_clock::time_point deadline, Until until) {
+    if (Runner* own = runner()) return own->run_for_caller(deadline, until);
+    // No call is in flight. The caller may well loop, and should not spin.
+    std::this_thread::sleep_until(std::min(deadline, std::chrono::steady_clock::now() + 100ms));
   }
 
  private:
@@ -441,9 +487,11 @@ void Client::ping(Timeout timeout, Callback done) {
 }
 
 void Client::run_until(std::chrono::steady_clock::time_point deadline) {
-  if (Runner* runner = impl_->runner()) return runner->run_for_caller(deadline);
-  // No call is in flight. The caller may well loop, and should not spin.
-  std::this_thread::sleep_until(std::min(deadline, std::chrono::steady_clock::now() + 100ms));
+  impl_->run_for_caller(deadline, Until::kDeadline);
+}
+
+void Client::run_until_ready_to_send(std::chrono::steady_clock::time_point deadline) {
+  impl_->run_for_caller(deadline, Until::kReadyToSend);
 }
 
 ClientCounters Client::counters() const {

@@ -67,6 +67,13 @@ ClientCounters Engine::counters() const {
           .retries = retries_};
 }
 
+Engine::Departure Engine::next_departure() {
+  const PeerId relay = walker_.relays().usual();
+  const Instant sent_at = transport_.last_sent_to(relay);
+  const Duration gap = transport_.gap_to(relay);
+  return {sent_at + gap * 3 / 4, sent_at + gap};
+}
+
 void Engine::receive(LinkId from, std::string_view bytes) {
   const flow::Working working(transport_.meter());
   pb::Packet* packet = transport_.open(from, bytes, working.began());

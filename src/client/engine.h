@@ -151,6 +151,13 @@ class Engine final : public Process, private walk::Caller {
   PeerId id() const { return transport_.self(); }
   size_t calls_in_flight() const { return pending_calls_.size() + pings_.size(); }
   ClientCounters counters() const;
+  // When a call that is begun now can leave: in the first turn from `earliest` on, which is not
+  // after `latest`. Both have passed unless the client's link to its relay is in a gap.
+  struct Departure {
+    Instant earliest;
+    Instant latest;
+  };
+  Departure next_departure();
   // Tells a successor, such as the engine of a forked child, of the cluster and its known servers.
   void pass_on_contacts(EngineSettings& successor) const;
 

@@ -43,6 +43,9 @@ class EventLoop final : private Turns::Inputs {
   // posted task.
   void note_task() { direct_tasks_++; }
 
+  // No turn begins before this, unless the pause is cut short.
+  Instant resume_at() const { return turns_.resume_at(); }
+
   // Returns after `stop`.
   void run(Process& process) { run_until(process, kNever); }
   // Returns after `stop` or at `deadline`. If the deadline has already passed, the loop still takes

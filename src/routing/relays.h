@@ -46,6 +46,7 @@ class Relays {
   // Each is kNobody if there is none.
   PeerId first() const { return first_; }
   PeerId second() const { return second_; }
+  PeerId usual() const { return usual_; }
   // The relay for an attempt, or kNobody if it should go straight to its home.
   PeerId relay_for(Way way) {
     if (way != Way::kUsualRelay) return way == Way::kOtherRelay ? other_ : kNobody;

@@ -65,7 +65,7 @@ void Driver::offer_until(Instant end) {
     if (turn >= end && caller_.next_due() >= end) return;
     const Instant wake =
         std::min({std::max(caller_.next_due(), turn + batch_), turn + kTickLength / 2, end});
-    target_->run_until(is_due() ? turn : wake);
+    is_due() ? target_->run_until(turn) : target_->run_until_ready_to_send(wake);
   }
 }
 

@@ -64,6 +64,9 @@ class Roamtree final : public Target {
   }
 
   void run_until(Instant deadline) override { client_.run_until(deadline); }
+  void run_until_ready_to_send(Instant deadline) override {
+    client_.run_until_ready_to_send(deadline);
+  }
 
   ClientCounters counters() const override { return client_.counters(); }
 

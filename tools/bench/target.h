@@ -24,6 +24,7 @@ class Target {
   // The keys are in order, and each is either absent or holds this very value.
   virtual void start_load(std::vector<Row> rows, Duration timeout, Callback done) = 0;
   virtual void run_until(Instant deadline) = 0;
+  virtual void run_until_ready_to_send(Instant deadline) { run_until(deadline); }
   // Totals so far.
   virtual ClientCounters counters() const { return {}; }
   virtual Costs costs() const { return {}; }
