@@ -27,6 +27,36 @@ TEST(Routes, RejectsAnEmptyRangeAndTheTopGroup) {
   EXPECT_TRUE(routes.all().empty());
 }
 
+// Such keys often agree in the bytes that the index compares, or differ only by zeros at the end.
+std::string draw_awkward_key(Random& random, const std::string& prefix) {
+  const std::array<std::string, 4> pieces = {std::string(1, '\0'), "a", "\xff",
+                                             std::string(7, 'b')};
+  std::string key = prefix;
+  for (size_t left = random.below(7); left > 0; left--) key += random.pick(pieces);
+  return key;
+}
+
+TEST(Routes, TheIndexAgreesWithTheRoutesAsTheyChange) {
+  Random random(1);
+  for (const std::string prefix : {"", "a long prefix that all share/"}) {
+    Routes routes;
+    for (uint64_t epoch = 1; epoch < 200; epoch++) {
+      routes.learn({draw_awkward_key(random, prefix), draw_awkward_key(random, prefix)},
+                   {kFirstGroup, epoch});
+      if (random.chance(0.1)) routes.trim(routes.all().size() * 3 / 4);
+      for (int lookup = 0; lookup < 100; lookup++) {
+        const std::string key = draw_awkward_key(random, random.chance(0.9) ? prefix : "");
+        const Position at{key, random.chance(0.5)};
+        std::optional<Owner> expected;
+        for (const auto& [low, stretch] : routes.all()) {
+          if (at.within(low, stretch.high)) expected = stretch.owner;
+        }
+        ASSERT_EQ(routes.find(at), expected);
+      }
+    }
+  }
+}
+
 TEST(Routes, TrimsRoundTheKeySpace) {
   Routes routes;
   routes.learn({"", "b"}, {kFirstGroup, 1});

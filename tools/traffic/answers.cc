@@ -118,9 +118,8 @@ Fault AnswerChecker::check_ascending(Key from, std::optional<Key> until, const R
 }
 
 template <typename Decode>
-[[gnu::flatten]] Fault AnswerChecker::check_decoded(Decode decode, Key from,
-                                                    std::optional<Key> until, const Rows& rows,
-                                                    Instant sent) const {
+Fault AnswerChecker::check_decoded(Decode decode, Key from, std::optional<Key> until,
+                                   const Rows& rows, Instant sent) const {
   constexpr Fault kMissed = "a scan missed a key that nobody deletes";
   // The next seat that must come.
   uint64_t expected = Seating::next_always_held(seating_.seats_below(from));

@@ -39,8 +39,8 @@ class AnswerChecker {
   Fault check_scan(const Operation& scan, const Result& result, Instant sent) const;
   Fault check_ascending(Key from, std::optional<Key> until, const Rows& rows, Instant sent) const;
   template <typename Decode>
-  Fault check_decoded(Decode decode, Key from, std::optional<Key> until, const Rows& rows,
-                      Instant sent) const;
+  [[gnu::flatten]] Fault check_decoded(Decode decode, Key from, std::optional<Key> until,
+                                       const Rows& rows, Instant sent) const;
 
   Records records_;
   Seating seating_;
