@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "balance/latencies.h"
+#include "base/prefetch.h"
 
 namespace roamtree::client {
 namespace {
@@ -14,6 +15,10 @@ constexpr Duration kReportPeriod = 100ms;
 // A report goes only to a server that has been heard from within this time. The reports that matter
 // most are made while some server is dead, and must not go to that one.
 constexpr Duration kLongestSilence = 1s;
+// A Call is prefetched so many calls ahead, and the PendingCall that points to it twice as many.
+constexpr uint64_t kPrefetchDistance = 12;
+// The size of a lookup or a scan.
+constexpr size_t kUsualCallBytes = 192;
 
 }  // namespace
 
@@ -39,7 +44,7 @@ void CallReport::send_if_due(net::Transport& transport, Instant now) {
 PendingCall& PendingCalls::add(std::unique_ptr<Call> call) {
   if (++size_ * 2 > slots_.size()) double_slots();
   while (slot_of(next_serial_) != nullptr) next_serial_++;
-  PendingCall& pending = *(slot_of(next_serial_) = std::make_unique<PendingCall>());
+  PendingCall& pending = *(slot_of(next_serial_) = std::make_unique_for_overwrite<PendingCall>());
   pending.call = std::move(call);
   pending.serial = next_serial_++;
   return pending;
@@ -57,6 +62,16 @@ std::unique_ptr<Call> PendingCalls::remove(PendingCall& pending) {
   slot_of(pending.serial).reset();
   size_--;
   return call;
+}
+
+void PendingCalls::prefetch_after(uint64_t serial) {
+  const uint64_t end = std::min(serial + 2 * kPrefetchDistance, next_serial_ + kPrefetchDistance);
+  for (prefetched_ = std::max(prefetched_, serial); prefetched_ < end; prefetched_++) {
+    if (const PendingCall* far = slot_of(prefetched_).get()) prefetch<sizeof(PendingCall)>(far);
+    if (const PendingCall* near = slot_of(prefetched_ - kPrefetchDistance).get()) {
+      prefetch<kUsualCallBytes>(near->call.get());
+    }
+  }
 }
 
 bool PendingCalls::is_foreign(uint64_t on_wire) {
