@@ -33,6 +33,23 @@ TEST_P(ClientTest, BlockingCallsReturnTheirOwnResults) {
   EXPECT_EQ(client.counters().packets_received, 0);
 }
 
+TEST(ClientWithoutAThread, RunningUntilReadyToSendKeepsDeadlinesWhateverItsOwnIs) {
+  using std::chrono::steady_clock;
+  Client client({.cluster = {"127.0.0.1:1"}, .timeout = 5ms, .own_thread = false});
+  for (const Duration step : {-1ms, 1ms, 20ms}) {
+    int refused = 0;
+    client.get("key", {}, [&](const Result& result) {
+      refused += result.outcome == Outcome::kRefused ? 1 : 0;
+    });
+    for (const auto give_up_at = steady_clock::now() + 10s; refused == 0;) {
+      const auto deadline = steady_clock::now() + step;
+      ASSERT_LT(deadline, give_up_at);
+      client.run_until_ready_to_send(deadline);
+      ASSERT_GE(steady_clock::now(), deadline);
+    }
+  }
+}
+
 TEST_P(ClientTest, DestructionAnswersEveryCallAlsoThoseThatItsCallbacksStart) {
   int refused = 0;
   int too_late = 0;
