@@ -89,6 +89,7 @@ void CheckpointScheduler::start_checkpoints(std::span<Replica* const> replicas, 
   const Settings& settings = context_.settings;
   const bool short_of_memory = context_.cache.dirty_bytes() > settings.max_dirty_bytes / 2 ||
                                entry_bytes > settings.max_uncheckpointed_entry_bytes / 2;
+  *context_.checkpoints_can_wait = !short_of_memory && !context_.room.is_short();
   const auto is_due = [&](const Replica& replica) {
     return short_of_memory ||
            unsaved_bytes_of(replica) >= while_room_lasts(settings.checkpoint_bytes) ||

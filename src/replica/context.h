@@ -29,6 +29,8 @@ struct Context {
   const MachineFactory make_machine;
   store::Log log;
   DiskRoom room;
+  // False while memory or room is short. The disk's threads read it.
+  std::shared_ptr<std::atomic<bool>> checkpoints_can_wait = std::make_shared<std::atomic<bool>>();
   NodeCache cache{settings.cache_bytes};
   // The rate limiter that all outgoing snapshots share: the earliest time at which more nodes may
   // be sent.

@@ -327,6 +327,7 @@ void Replica::checkpoint() {
                               .cluster = context_.transport.cluster(),
                               .group = group_};
   changes.blob = checkpoint.blob(machine_->feature_level());
+  changes.can_wait = context_.checkpoints_can_wait;
   checkpoint_changes_ = std::move(changes);
   checkpoint_index_ = applied_;
   store_checkpoint();

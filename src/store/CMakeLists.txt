@@ -1,5 +1,7 @@
 roamtree_layer(store USES roamtree_tree ${lmdb_archive} TEST_USES roamtree_simulated_disk)
-target_link_options(roamtree_store INTERFACE LINKER:--wrap=fdatasync,--undefined=__wrap_fdatasync)
+foreach(call fdatasync pwrite writev)
+  target_link_options(roamtree_store INTERFACE LINKER:--wrap=${call},--undefined=__wrap_${call})
+endforeach()
 add_subdirectory(simulated)
 if(ROAMTREE_TESTS)
   add_subdirectory(crash)

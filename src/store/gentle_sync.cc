@@ -1,47 +1,89 @@
-// Makes LMDB's sync leave room for the log's.
-//
-// A commit writes all its pages to the page cache, and then syncs them in one call. The disk's
-// queue fills with megabytes, and the log's next write waits behind them all. LMDB has no way to do
-// it in steps, so the linker sends its calls of fdatasync here (journal/checkpoints.md).
 #include "store/gentle_sync.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
+#include <chrono>
+#include <thread>
+#include <utility>
 
+#include "store/workers.h"
+
+namespace roamtree::store {
 namespace {
 
 // The most that a log's write can find ahead of it from one store: a fraction of a millisecond.
-constexpr off_t kStepBytes = 256 << 10;
+constexpr ssize_t kStepBytes = 256 << 10;
+constexpr size_t kWritesPerStep = 32;
+// So a commit that can wait has the disk for a quarter of the time. On a slow disk it has more.
+constexpr int kRestPerStep = 3;
+constexpr std::chrono::nanoseconds kLongestRest = std::chrono::milliseconds(6);
 constexpr unsigned kWriteAndWait =
     SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
 
-thread_local bool at_once = false;
-thread_local uint64_t syncs_begun = 0;
+thread_local GentleSync* current = nullptr;
 
 }  // namespace
 
-uint64_t roamtree::store::lmdb_syncs_begun() { return syncs_begun; }
+GentleSync::GentleSync(const std::atomic<bool>* can_wait) : can_wait_(can_wait) { current = this; }
+GentleSync::~GentleSync() { current = nullptr; }
 
-roamtree::store::SyncAtOnce::SyncAtOnce() { at_once = true; }
-roamtree::store::SyncAtOnce::~SyncAtOnce() { at_once = false; }
+void GentleSync::note_write(off_t offset, ssize_t bytes) {
+  if (steps_.empty() || offset < steps_.back().end || steps_.back().bytes + bytes > kStepBytes ||
+      steps_.back().writes == kWritesPerStep) {
+    steps_.push_back({.begin = offset});
+  }
+  Step& step = steps_.back();
+  step.end = offset + bytes;
+  step.bytes += bytes;
+  step.writes++;
+  give_way();
+}
+
+bool GentleSync::write_out(int file) {
+  has_begun_sync_ = true;
+  for (const Step& step : std::exchange(steps_, {})) {
+    const auto began = std::chrono::steady_clock::now();
+    // Some sandboxes have no such call. The kernel reports a lost write only once, so the sync
+    // would not.
+    if (::sync_file_range(file, step.begin, step.end - step.begin, kWriteAndWait) != 0) {
+      return errno == ENOSYS || errno == EPERM;
+    }
+    if (can_wait_ == nullptr || !*can_wait_) continue;
+    const std::chrono::nanoseconds took = std::chrono::steady_clock::now() - began;
+    std::this_thread::sleep_for(std::min(kRestPerStep * took, kLongestRest));
+  }
+  return true;
+}
 
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
-extern "C" int __real_fdatasync(int file);
+extern "C" {
 
-extern "C" int __wrap_fdatasync(int file) {
-  ++syncs_begun;
-  if (at_once) return __real_fdatasync(file);
-  struct stat about {};
-  if (::fstat(file, &about) != 0) return -1;
-  for (off_t at = 0; at < about.st_size; at += kStepBytes) {
-    if (::sync_file_range(file, at, kStepBytes, kWriteAndWait) == 0) continue;
-    // Some sandboxes have no such call.
-    if (errno == ENOSYS || errno == EPERM) break;
-    // The kernel reports a lost write only once, so the sync would not.
-    return -1;
+int __real_fdatasync(int file);
+ssize_t __real_pwrite(int file, const void* bytes, size_t size, off_t offset);
+ssize_t __real_writev(int file, const iovec* parts, int count);
+
+int __wrap_fdatasync(int file) {
+  return current == nullptr || current->write_out(file) ? __real_fdatasync(file) : -1;
+}
+
+ssize_t __wrap_pwrite(int file, const void* bytes, size_t size, off_t offset) {
+  const ssize_t written = __real_pwrite(file, bytes, size, offset);
+  if (current != nullptr && written > 0) current->note_write(offset, written);
+  return written;
+}
+
+ssize_t __wrap_writev(int file, const iovec* parts, int count) {
+  const ssize_t written = __real_writev(file, parts, count);
+  if (current != nullptr && written > 0) {
+    current->note_write(::lseek(file, 0, SEEK_CUR) - written, written);
   }
-  return __real_fdatasync(file);
+  return written;
+}
 }
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
+
+}  // namespace roamtree::store

@@ -1,21 +1,47 @@
-// LMDB's syncs are made in small steps, to leave room for the log's: see gentle_sync.cc.
+// Makes LMDB's commit leave the disk to the log, and the core to the loop.
+//
+// A commit writes all its pages to the page cache, and then syncs them in one call. The disk's
+// queue fills with megabytes, and the log's next write waits behind them all. LMDB has no way to do
+// it in steps, so the linker sends its calls of pwrite, writev and fdatasync here
+// (journal/checkpoints.md).
 #pragma once
 
-#include <cstdint>
+#include <sys/types.h>
+
+#include <atomic>
+#include <cstddef>
+#include <vector>
 
 namespace roamtree::store {
 
-// How many syncs LMDB has begun on this thread.
-uint64_t lmdb_syncs_begun();
-
-// While one exists, its thread syncs in a single step. That is for a long run of small commits: the
-// steps cover the whole file each time, so their cost would grow with the square of its size.
-class SyncAtOnce {
+// While one exists, its thread's writes are noted, and its sync sends them to the disk a few at a
+// time. They must all be to one file.
+class GentleSync {
  public:
-  SyncAtOnce();
-  SyncAtOnce(const SyncAtOnce&) = delete;
-  SyncAtOnce& operator=(const SyncAtOnce&) = delete;
-  ~SyncAtOnce();
+  // While the flag, which may be null, is true, the sync rests between its steps: the longer, the
+  // busier the disk.
+  explicit GentleSync(const std::atomic<bool>* can_wait);
+  GentleSync(const GentleSync&) = delete;
+  GentleSync& operator=(const GentleSync&) = delete;
+  ~GentleSync();
+
+  bool has_begun_sync() const { return has_begun_sync_; }
+
+  // For the wrapped calls. The second returns false, with errno set, if a write was lost.
+  void note_write(off_t offset, ssize_t bytes);
+  bool write_out(int file);
+
+ private:
+  struct Step {
+    off_t begin = 0;
+    off_t end = 0;
+    ssize_t bytes = 0;
+    size_t writes = 0;
+  };
+
+  const std::atomic<bool>* const can_wait_;
+  bool has_begun_sync_ = false;
+  std::vector<Step> steps_;
 };
 
 }  // namespace roamtree::store

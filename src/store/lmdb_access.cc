@@ -15,6 +15,7 @@
 
 #include "store/crash_guard.h"
 #include "store/lmdb_layout.h"
+#include "store/workers.h"
 #include "tree/node.h"
 
 namespace roamtree::store {
@@ -203,12 +204,14 @@ ValuePage Transaction::page_of(std::string_view key) {
 }
 
 void Transaction::put(std::string_view key, std::string_view value) {
+  give_way();
   MDB_val key_bytes = value_of(key);
   MDB_val value_bytes = value_of(value);
   attempt([&] { return mdb_put(transaction_, database_, &key_bytes, &value_bytes, 0); });
 }
 
 void Transaction::erase(std::string_view key) {
+  give_way();
   MDB_val key_bytes = value_of(key);
   attempt([&] { return mdb_del(transaction_, database_, &key_bytes, nullptr); });
 }

@@ -13,6 +13,7 @@
 
 #include "store/bytes.h"
 #include "store/lmdb_layout.h"
+#include "store/workers.h"
 
 namespace roamtree::store::lmdb {
 namespace {
@@ -256,6 +257,7 @@ class Audit {
   }
 
   bool read_page(PageNumber number, Kind kind, size_t bytes, std::string& page) {
+    give_way();
     if (!claim(number) || !read_at_(number * page_bytes_, bytes, page)) return false;
     const auto header = tree::load<PageHeader>(page.data());
     return header.number == number && header.kind == kind;

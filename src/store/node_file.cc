@@ -12,6 +12,7 @@
 #include "store/node_file_copy.h"
 #include "store/node_keys.h"
 #include "store/record_pieces.h"
+#include "store/workers.h"
 
 namespace roamtree::store {
 namespace {
@@ -169,6 +170,7 @@ NodeFile::Staged NodeFile::stage(const Changes& changes) const {
                                checkpoint_.digest}};
   for (const auto& [id, node] : changes.written) {
     RT_CHECK(id != kNoNode && node);
+    give_way();
     staged.changed[id] = {Fingerprint::of(id, node->bytes())};
   }
   for (const NodeId id : changes.freed) staged.changed[id] = {};
@@ -188,11 +190,11 @@ Status NodeFile::write(const Changes& changes, bool with_spare_record) {
   const std::string_view flaw =
       record_keys_.empty() ? "" : lmdb::audit_ahead_of(edits, lmdb_.file());
   if (!flaw.empty()) return damaged(flaw);
-  const uint64_t syncs_before = lmdb_syncs_begun();
+  GentleSync gentle(changes.can_wait.get());
   Status status = lmdb_status(make(edits), "write", path_);
   if (status.ok()) record_keys_ = keys_of(record);
   // Until its sync, a commit has written only to pages that the last one does not use.
-  return lmdb_syncs_begun() == syncs_before ? waiting_for_room(status) : status;
+  return gentle.has_begun_sync() ? status : waiting_for_room(status);
 }
 
 int NodeFile::make(const lmdb::Edits& edits) {
@@ -232,7 +234,10 @@ void NodeFile::free_buffers() {
 // for them to find.
 void NodeFile::find_pages(Fingerprints& fingerprints) {
   Transaction transaction(lmdb_, Transaction::kRead);
-  for (auto& [id, fingerprint] : fingerprints) fingerprint.page = transaction.page_of(node_key(id));
+  for (auto& [id, fingerprint] : fingerprints) {
+    give_way();
+    fingerprint.page = transaction.page_of(node_key(id));
+  }
 }
 
 Result<std::shared_ptr<NodeFile::Copy>> NodeFile::begin_copy() {

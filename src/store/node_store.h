@@ -8,6 +8,7 @@
 // Destroy a store's readers, writer and spools before the store, or together with it.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -38,6 +39,8 @@ struct Changes {
   // These nodes are removed after `written` is stored. IDs that the store never held are ignored.
   std::vector<NodeId> freed;
   std::string blob;
+  // While this is true they are written slowly, so as to leave the disk to the log. May be null.
+  std::shared_ptr<const std::atomic<bool>> can_wait;
 };
 
 struct ScrubStep {

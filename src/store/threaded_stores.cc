@@ -10,7 +10,6 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
-#include "store/gentle_sync.h"
 #include "store/node_file.h"
 #include "store/node_file_copy.h"
 #include "store/scratch_file.h"
@@ -160,7 +159,6 @@ class ThreadedStores::Writer final : public CopyWriter {
       // A draft that filled the disk would make the log's next write fail.
       const Space space = space_at(folder);
       if (space.free_bytes < space.reserve_bytes() / 4 + chunk.size()) return no_room();
-      const SyncAtOnce small_commit;
       const Result<Changes> nodes = draft->decoder.add(chunk);
       if (!nodes.ok()) return nodes.status;
       const Status status = spare_the_store(draft->file->commit(nodes.value)).status;

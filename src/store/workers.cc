@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <chrono>
 #include <cstdint>
 
 namespace roamtree::store {
@@ -17,6 +18,13 @@ constexpr uint64_t kSliceNs = 100'000;
 // A tenth of a contended core: checkpoints go on, however busy the loop is.
 constexpr int kBackgroundNiceness = 10;
 constexpr int kNicest = 19;
+// A background thread sleeps after running for this long. Each sleep costs it about 10 us of CPU.
+constexpr std::chrono::microseconds kLongestRun{400};
+// The kernel's timer slack adds 50 us to this.
+constexpr std::chrono::microseconds kRest{10};
+
+thread_local bool is_background = false;
+thread_local std::chrono::steady_clock::time_point rested_at;
 
 // The argument of sched_setattr(2), which Debian 12's C library does not declare.
 struct Attributes {
@@ -45,6 +53,12 @@ void set_thread_priority(ThreadPriority priority) {
 }
 
 }  // namespace
+
+void give_way() {
+  if (!is_background || std::chrono::steady_clock::now() < rested_at + kLongestRun) return;
+  std::this_thread::sleep_for(kRest);
+  rested_at = std::chrono::steady_clock::now();
+}
 
 Workers::~Workers() {
   {
@@ -95,6 +109,7 @@ void Workers::run_first(uint64_t strand) {
 void Workers::work() {
   pthread_setname_np(pthread_self(), name_);
   set_thread_priority(priority_);
+  is_background = priority_ == ThreadPriority::kBackground;
   std::unique_lock lock(mutex_);
   while (true) {
     ++idle_;

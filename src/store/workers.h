@@ -28,6 +28,12 @@ enum class ThreadPriority {
   kBackground,
 };
 
+// Long work calls this every few microseconds, while it holds no lock. On a background thread it
+// sleeps for a moment now and then. Whatever its priority, the kernel lets a thread that has the
+// core keep it until the next tick, so the loop would otherwise wait for up to 8 ms
+// (journal/late-seconds.md).
+void give_way();
+
 // A thread pool. Its queues have no bound of their own: each caller bounds its pending calls.
 class Workers {
  public:
