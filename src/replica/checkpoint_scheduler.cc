@@ -69,7 +69,7 @@ bool CheckpointScheduler::apply_backpressure(std::span<Replica* const> replicas,
   };
   bool any = false;
   for (Replica* replica : replicas) {
-    const bool too_dirty = must_wait(replica->nodes().dirty_bytes(), context_.cache.dirty_bytes(),
+    const bool too_dirty = must_wait(replica->nodes().dirty_bytes(), context_.charged_dirty_bytes(),
                                      settings.max_dirty_bytes);
     const Replica::Backpressure backpressure = {
         .applying = too_dirty && (replica->can_checkpoint() || replica->is_checkpointing()),
@@ -87,12 +87,13 @@ bool CheckpointScheduler::apply_backpressure(std::span<Replica* const> replicas,
 void CheckpointScheduler::start_checkpoints(std::span<Replica* const> replicas, size_t entry_bytes,
                                             Instant now) {
   const Settings& settings = context_.settings;
-  const bool short_of_memory = context_.cache.dirty_bytes() > settings.max_dirty_bytes / 2 ||
+  const bool short_of_memory = context_.charged_dirty_bytes() > settings.max_dirty_bytes / 2 ||
                                entry_bytes > settings.max_uncheckpointed_entry_bytes / 2;
   *context_.checkpoints_can_wait = !short_of_memory && !context_.room.is_short();
   const auto is_due = [&](const Replica& replica) {
     return short_of_memory ||
-           unsaved_bytes_of(replica) >= while_room_lasts(settings.checkpoint_bytes) ||
+           std::max(replica.nodes().dirty_bytes(), replica.uncheckpointed_bytes()) >=
+               while_room_lasts(settings.checkpoint_bytes) ||
            now >= replica.checkpoint_due() || pins_log(replica);
   };
   // The group with the most unsaved bytes goes first, except that a busy group must not keep a

@@ -15,6 +15,14 @@ namespace roamtree::replica {
 
 struct Context {
   // Adds a message to this turn's packet for `peer`, and returns it to be filled in.
+  // What counts against Settings::max_dirty_bytes. Dirty nodes may borrow some of the room that
+  // clean ones do not need. If a server's nodes all fit in memory, a leaf then takes many scattered
+  // writes for each time that it is stored.
+  size_t charged_dirty_bytes() const {
+    const size_t borrowed = std::min(cache.unused_bytes(), settings.max_dirty_bytes / 4 * 3);
+    return cache.dirty_bytes() - std::min(cache.dirty_bytes(), room.is_short() ? 0 : borrowed);
+  }
+
   pb::ReplicaMessage& message_to(PeerId peer, GroupId group) {
     pb::ReplicaMessage& message = *transport.to(peer).add_replication();
     message.set_group(raw(group));

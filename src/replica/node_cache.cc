@@ -42,6 +42,7 @@ void NodeCache::end_turn(Instant now) {
       spared++;
     }
   }
+  unused_bytes_ = bound - std::min(bound, clean_bytes_);
   // A cache that never fills would otherwise remember every node ever freed.
   if (kQueueSlack.is_exceeded_by(queue_.size() - std::min(queue_.size(), 2 * clean_nodes_))) {
     std::erase_if(queue_, [](const Candidate& each) { return !each.pager->stays_queued(each.id); });

@@ -30,6 +30,8 @@ class NodeCache {
   void set_stored_nodes(uint64_t count) { stored_nodes_ = count; }
 
   size_t clean_bytes() const { return clean_bytes_; }
+  // How much more the clean nodes may take, as of the last turn.
+  size_t unused_bytes() const { return unused_bytes_; }
   // The size of the changed nodes that no finished checkpoint holds yet.
   size_t dirty_bytes() const { return dirty_bytes_; }
 
@@ -58,6 +60,7 @@ class NodeCache {
   size_t clean_bytes_ = 0;
   size_t clean_nodes_ = 0;
   size_t dirty_bytes_ = 0;
+  size_t unused_bytes_ = 0;
   // The eviction queue. It holds every clean node once, and some nodes that have been changed or
   // freed since they were queued.
   std::deque<Candidate> queue_;

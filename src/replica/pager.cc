@@ -20,9 +20,9 @@ const Bound kMaxLoads{"loads at once", 64, /*least=*/1};
 const Bound kMaxWanted{"nodes waiting for a load", kMaxLoads.usual() * kNodesPerLoad.usual(),
                        /*least=*/1};
 
-// Bounds the pause in which a checkpoint or an audit takes their checksums to about a millisecond.
+// Bounds the pause in which a checkpoint or an audit takes their checksums to about 0.3 ms.
 // A group with more leaves in use than this takes a checksum for some of its writes.
-const Bound kMaxOutOfDigest{"leaves that wait for their checksums", 1024, /*least=*/0};
+const Bound kMaxOutOfDigest{"leaves that wait for their checksums", 256, /*least=*/0};
 
 size_t footprint(const tree::Node& node) { return node.capacity() + kOverheadBytes; }
 

@@ -84,7 +84,7 @@ std::optional<LogIndex> Replica::propose(std::string command, raft::EntryKind ki
 }
 
 bool Replica::has_room_for_background_changes() const {
-  return context_.cache.dirty_bytes() <= context_.settings.max_dirty_bytes / 4 * 3;
+  return context_.charged_dirty_bytes() <= context_.settings.max_dirty_bytes / 4 * 3;
 }
 
 bool Replica::transfer_leadership(PeerId to) {

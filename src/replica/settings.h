@@ -65,8 +65,8 @@ struct Settings {
   // A leader refuses proposals while this much is committed and not applied.
   size_t max_unapplied_bytes = 8 << 20;
 
-  // A group is checkpointed when its dirty nodes and the entries behind them take this much,
-  size_t checkpoint_bytes = 16 << 20;
+  // A group is checkpointed when its dirty nodes, or the entries behind them, take this much,
+  size_t checkpoint_bytes = 20 << 20;
   // or after between half and all of this time, which bounds the replay after a restart,
   Duration checkpoint_age = 30s;
   // or when it keeps the shared log longer than this.
