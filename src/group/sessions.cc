@@ -31,30 +31,32 @@ uint64_t Sessions::Session::bytes() const {
   return kBytesPerSession + written.low.size() + written.high.size() + record_bytes;
 }
 
+bool Sessions::Session::has_record_under(uint64_t sequence) const {
+  const Request* first = records.lower_bound({sequence, 0}).first;
+  return first != nullptr && first->first == sequence;
+}
+
 void Sessions::Session::widen(const KeyRange& keys) {
   if (keys.low < written.low) written.low = keys.low;
   if (lower_high(written.high, keys.high) == written.high) written.high = keys.high;
 }
 
 void Sessions::Session::add(Request request, std::string_view key, const pb::WriteResult& result) {
-  const size_t count = records.size();
-  const auto record = records.try_emplace(records.end(), request, key, result);
-  if (records.size() > count) record_bytes += kBytesPerRecord + record->second.size();
+  const Record* record = records.add(request, key, result);
+  if (record != nullptr) record_bytes += kBytesPerRecord + record->size();
 }
 
 void Sessions::Session::advance(uint64_t mark) {
   acknowledged = std::max(acknowledged, mark);
-  auto kept = records.begin();
-  for (; kept != records.end() && kept->first.first < acknowledged; ++kept) {
-    record_bytes -= kBytesPerRecord + kept->second.size();
-  }
-  records.erase(records.begin(), kept);
+  records.erase_below({acknowledged, 0}, [this](const Record& record) {
+    record_bytes -= kBytesPerRecord + record.size();
+  });
 }
 
 void Sessions::Session::forget(const KeyRange& keys) {
-  absl::erase_if(records, [&](const auto& entry) {
-    if (!keys.contains(entry.second.key())) return false;
-    record_bytes -= kBytesPerRecord + entry.second.size();
+  records.erase_if([&](const Record& record) {
+    if (!keys.contains(record.key())) return false;
+    record_bytes -= kBytesPerRecord + record.size();
     return true;
   });
 }
@@ -66,31 +68,33 @@ void Sessions::change(Session& session, Change how) {
   bytes_ += session.bytes();
 }
 
+void Sessions::prefetch(const SessionId& id) const {
+  const auto found = sessions_.find(id.session);
+  if (found != sessions_.end()) found->second.records.prefetch();
+}
+
 bool Sessions::find(const LoggedWrite& write, pb::WriteResult& result) const {
   const SessionId& id = write.session_id;
   const auto found = sessions_.find(id.session);
   if (found == sessions_.end()) return false;
   const auto& records = found->second.records;
-  // A new write need not search the records.
-  if (records.empty() || id.sequence > records.rbegin()->first.first) return false;
-  auto record = records.end();
+  // A new write needs no fingerprints.
+  if (!found->second.has_record_under(id.sequence)) return false;
+  const Record* record = nullptr;
   for (const FeatureLevel level : kFingerprintLevels) {
     record = records.find({id.sequence, session_fingerprint(write, level)});
-    if (record != records.end()) break;
+    if (record != nullptr) break;
   }
-  if (record == records.end()) record = records.find({id.sequence, kAnyRequest});
-  if (record != records.end()) result = record->second.result();
-  return record != records.end();
+  if (record == nullptr) record = records.find({id.sequence, kAnyRequest});
+  if (record != nullptr) result = record->result();
+  return record != nullptr;
 }
 
 bool Sessions::is_acknowledged(const SessionId& id) const {
   const auto session = sessions_.find(id.session);
   if (session == sessions_.end()) return false;
   if (id.sequence < session->second.acknowledged) return true;
-  const auto& records = session->second.records;
-  // A new write need not search the records.
-  return !records.empty() && id.sequence <= records.rbegin()->first.first &&
-         records.contains({id.sequence, kCancellation});
+  return session->second.records.find({id.sequence, kCancellation}) != nullptr;
 }
 
 void Sessions::acknowledge(const SessionId& id) {
@@ -123,10 +127,7 @@ uint64_t Sessions::bytes_needed(const SessionId& id, std::string_view key) const
 bool Sessions::is_first_of_oldest(const SessionId& id) const {
   if (id.sequence > id.acknowledged) return false;
   const auto found = sessions_.find(id.session);
-  if (found == sessions_.end()) return true;
-  const auto& records = found->second.records;
-  const auto same = records.lower_bound(Request{id.sequence, 0});
-  return same == records.end() || same->first.first != id.sequence;
+  return found == sessions_.end() || !found->second.has_record_under(id.sequence);
 }
 
 uint64_t Sessions::record_bytes(const SessionId& id) const {
@@ -151,14 +152,14 @@ void Sessions::export_to(List& list, const KeyRange& range) const {
     exported.set_id(id);
     exported.set_acknowledged(session.acknowledged);
     exported.set_newest_ms(session.newest_ms);
-    for (const auto& [request, record] : session.records) {
-      if (!range.contains(record.key())) continue;
+    session.records.for_each([&](const Request& request, const Record& record) {
+      if (!range.contains(record.key())) return;
       pb::Session::Record& copy = *exported.add_records();
       copy.set_sequence(request.first);
       copy.set_fingerprint(request.second);
       copy.mutable_key()->assign(record.key());
       *copy.mutable_result() = record.result();
-    }
+    });
   }
   // Every replica must save the same bytes.
   std::sort(list.pointer_begin(), list.pointer_end(),
@@ -172,10 +173,9 @@ size_t Sessions::export_bytes(const KeyRange& range) const {
   for (const auto& [id, session] : sessions_) {
     if (!session.written.overlaps(range)) continue;
     bytes += kOverheadBytes + session.written.low.size() + session.written.high.size();
-    for (const auto& [request, record] : session.records) {
-      if (!range.contains(record.key())) continue;
-      bytes += kOverheadBytes + record.size();
-    }
+    session.records.for_each([&](const Request& /*request*/, const Record& record) {
+      if (range.contains(record.key())) bytes += kOverheadBytes + record.size();
+    });
   }
   return bytes;
 }

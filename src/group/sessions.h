@@ -9,7 +9,6 @@
 // use one number for different writes, each write runs and has a record of its own.
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
@@ -18,6 +17,7 @@
 
 #include "base/keys.h"
 #include "group/logged_write.h"
+#include "group/queue_map.h"
 #include "proto/move.pb.h"
 
 namespace roamtree::group {
@@ -32,6 +32,8 @@ class Sessions {
   // The record of a cancellation has this one, which is even, and so no write's.
   static constexpr uint64_t kCancellation = 2;
 
+  // Has the processor fetch what a write with this ID will touch.
+  void prefetch(const SessionId& id) const;
   // Whether the write has a record. If so, this sets `result`.
   bool find(const LoggedWrite& write, pb::WriteResult& result) const;
   // Whether the session has promised never to ask about this number again, by its mark or by a
@@ -91,10 +93,10 @@ class Sessions {
     uint64_t record_bytes = 0;
     // Covers every key that the session has written.
     KeyRange written;
-    // Not an array, because a caller can number its writes in any order.
-    absl::btree_map<Request, Record> records;
+    QueueMap<Request, Record> records;
 
     uint64_t bytes() const;
+    bool has_record_under(uint64_t sequence) const;
     void widen(const KeyRange& keys);
     void add(Request request, std::string_view key, const pb::WriteResult& result);
     void advance(uint64_t mark);

@@ -39,8 +39,8 @@ struct Settings {
   size_t max_former_members = 32;
 
   // A voter that the quorum does not need is sent its entries with the heartbeats, or once they
-  // take this much: about 16 small writes, which makes a packet and a sync cheap for each.
-  size_t spare_batch_bytes = 2 << 10;
+  // take this much: about 100 small writes. A much larger batch makes a long turn of its own.
+  size_t spare_batch_bytes = 8 << 10;
   // Such a voter is also sent its entries when a commit has taken twice as long as usual, within
   // these bounds (raft/hedge.h).
   Duration min_hedge_delay = 1ms;
