@@ -100,6 +100,10 @@ inline constexpr FeatureLevel kTopology{5};
 // A write whose condition fails may be answered as a read (home/losers.h).
 inline constexpr FeatureLevel kUnloggedLosers{5};
 
+// The request ID table has generations, is changed in place, and may take more of a slice
+// (group/id_generations.h).
+inline constexpr FeatureLevel kIdGenerations{5};
+
 // A group logs anchors for its members' steady clocks, and goes by those (group/group_time.h).
 inline constexpr FeatureLevel kAnchoredTime{4};
 

@@ -32,11 +32,11 @@ bool is_conditional(const group::LoggedWrite& write) {
   return write.traits().is_conditional || write.if_value || write.if_present;
 }
 
-void ReplayDoubts::note_repaired_table(KeyRanges lost_rows, uint64_t pages_before,
+void ReplayDoubts::note_repaired_table(const KeyRanges& lost_rows, uint64_t pages_before,
                                        uint64_t pages_after) {
-  lost_records_ = std::move(lost_rows);
+  lost_records_ = union_of(lost_records_, lost_rows);
   const auto [fewer, more] = std::minmax(pages_before, pages_after);
-  table_error_bytes_ = (more - fewer + 1) * tree::kPageBytes;
+  table_error_bytes_ += (more - fewer + 1) * tree::kPageBytes;
 }
 
 void ReplayDoubts::note_unsure_seal(const pb::Command::Seal& seal) {

@@ -20,7 +20,7 @@ namespace roamtree::control {
 class ReplayDoubts {
  public:
   // The request ID table has been rebuilt. `lost_rows` are ranges of its own keys.
-  void note_repaired_table(KeyRanges lost_rows, uint64_t pages_before, uint64_t pages_after);
+  void note_repaired_table(const KeyRanges& lost_rows, uint64_t pages_before, uint64_t pages_after);
   // Nothing says whether this seal shut out the writes after it.
   void note_unsure_seal(const pb::Command::Seal& seal);
   // Call this before each write to a key whose leaf is lost.

@@ -14,14 +14,18 @@
 namespace roamtree::control {
 namespace {
 
-// A leaf that no inner node reaches could hold rows or be part of the request ID table, which is
-// last in `branches`. If both have lost inner nodes, only the leaf's contents tell.
+// A leaf that no inner node reaches could hold rows or be part of the request ID table, whose
+// generations follow the first `owned` branches. If both have lost inner nodes, only the leaf's
+// contents tell. Nothing tells one generation's leaves from another's, so those are given up if
+// several have.
 void adopt_unreached_leaves(const store::DamagedStore& store,
-                            std::span<tree::DamagedBranch> branches) {
-  const std::span<tree::DamagedBranch> rows = branches.first(branches.size() - 1);
-  tree::DamagedBranch& table = branches.back();
+                            std::span<tree::DamagedBranch> branches, size_t owned) {
+  const std::span<tree::DamagedBranch> rows = branches.first(owned);
+  const std::span<tree::DamagedBranch> table = branches.subspan(owned);
   const bool rows_lack_leaves = std::ranges::any_of(rows, &tree::DamagedBranch::has_hidden_leaves);
-  const bool table_lacks_leaves = table.has_hidden_leaves();
+  const auto damaged_generations =
+      std::ranges::count_if(table, &tree::DamagedBranch::has_hidden_leaves);
+  const bool table_lacks_leaves = damaged_generations > 0;
   if (!rows_lack_leaves && !table_lacks_leaves) return;
   absl::flat_hash_set<NodeId> reached;
   for (const tree::DamagedBranch& branch : branches) {
@@ -31,7 +35,8 @@ void adopt_unreached_leaves(const store::DamagedStore& store,
     const tree::NodeRef node = reached.contains(id) ? tree::NodeRef() : store.read(id);
     if (!node || !node->is_leaf()) continue;
     if (table_lacks_leaves && group::request_id_table::could_be_leaf(*node)) {
-      table.adopt(*node);
+      if (damaged_generations > 1) continue;
+      for (tree::DamagedBranch& generation : table) generation.adopt(*node);
     } else {
       for (tree::DamagedBranch& branch : rows) branch.adopt(*node);
     }
@@ -73,14 +78,16 @@ bool SalvagedGroup::recover(std::string_view saved, const Commands& commands) {
 bool SalvagedGroup::repair_branches() {
   std::vector<pb::SavedBranch*> saved;
   for (auto& owned : *state_.mutable_owned_branches()) saved.push_back(owned.mutable_branch());
+  const size_t owned_count = saved.size();
   saved.push_back(state_.mutable_request_id_table());
+  for (auto& closed : *state_.mutable_closed_ids()) saved.push_back(closed.mutable_branch());
 
   const auto read_node = std::bind_front(&SalvagedGroup::read, this);
   std::vector<tree::DamagedBranch> branches;
   for (const pb::SavedBranch* each : saved) {
     branches.emplace_back(read_node, group::restore_branch(*each));
   }
-  adopt_unreached_leaves(*store_, branches);
+  adopt_unreached_leaves(*store_, branches, owned_count);
 
   for (size_t index = 0; index < branches.size(); ++index) {
     if (branches[index].is_whole()) continue;
@@ -91,8 +98,8 @@ bool SalvagedGroup::repair_branches() {
     const uint64_t pages_before = group::restore_branch(*saved[index]).summary.pages;
     group::save_branch(*rebuilt, *saved[index]);
     commit(nodes.changes());
-    if (saved[index] == &state_.request_id_table()) {
-      has_lost_retry_records_ = !branches[index].lost().empty();
+    if (index >= owned_count) {
+      has_lost_retry_records_ |= !branches[index].lost().empty();
       doubts_.note_repaired_table(branches[index].lost(), pages_before, rebuilt->summary.pages);
       continue;
     }
@@ -243,6 +250,9 @@ std::optional<SalvagedGroup::Image> SalvagedGroup::revive(const pb::Command& ste
     rows += *below;
   }
   if (!list_nodes(NodeId{state_.request_id_table().root()}, image.nodes)) return std::nullopt;
+  for (const pb::SavedGroup::ClosedIds& closed : state_.closed_ids()) {
+    if (!list_nodes(NodeId{closed.branch().root()}, image.nodes)) return std::nullopt;
+  }
   std::ranges::sort(image.nodes);
   if (id_ != kTopGroup) state_.set_rows(rows);
   image.saved = serialize(state_);
@@ -277,9 +287,8 @@ const tree::Node* SalvagedGroup::get(NodeId id) {
 void SalvagedGroup::commit(const tree::Changes& changes) {
   for (const tree::NodeRef& node : changes.written) changed_[node->id()] = node;
   for (const NodeId id : changes.freed) changed_.erase(id);
-  if (changes.in_place) {
-    const NodeId id = changes.in_place->leaf;
-    changes.in_place->apply_to(changed_[id] = std::move(pinned_.at(id)));
+  for (const tree::LeafChange& change : changes.in_place) {
+    change.apply_to(changed_[change.leaf] = std::move(pinned_.at(change.leaf)));
   }
   state_.set_next_node(changes.counters.next_node);
   state_.set_next_version(changes.counters.next_version);

@@ -222,7 +222,7 @@ bool Group::begin(const pb::Config& config, tree::Edit& edit) {
 bool Group::raise_level(FeatureLevel level) {
   if (level >= kResettableTime && !time_.notes_dates()) {
     std::optional<pb::Slice> records;
-    if (has_begun() && request_id_table().summary.pages <= kMostPagesReadAtUpgrade) {
+    if (has_begun() && request_id_table().total().pages <= kMostPagesReadAtUpgrade) {
       records = pack_retry_records(*this, nodes_);
       if (!records) return false;
     }
@@ -323,7 +323,7 @@ bool Group::adopt(const pb::Command::Adopt& adoption, tree::Edit& edit) {
   const int64_t row_change = edit.row_change();
   const std::optional<pb::Slice> rebased = rebase_retry_records(slice, hold_shift_.total_ms());
   const pb::Slice& records = rebased ? *rebased : slice;
-  std::optional<tree::Branch> request_id_table = retry_records_.prepare_import(edit, records);
+  std::optional<IdGenerations> request_id_table = retry_records_.prepare_import(edit, records);
   if (!request_id_table) return false;
   const OwnedBranch* owned =
       owned_branches_.add(edit, {.branch = branch, .epoch = slice.epoch(), .lent = slice.lent()});

@@ -85,7 +85,8 @@ class Group {
   const OwnedBranches& owned_branches() const { return owned_branches_; }
   const Intents& intents() const { return intents_; }
   const Sessions& sessions() const { return retry_records_.sessions(); }
-  const tree::Branch& request_id_table() const { return retry_records_.request_id_table(); }
+  const RetryRecords& retry_records() const { return retry_records_; }
+  const IdGenerations& request_id_table() const { return retry_records_.request_id_table(); }
   Usage session_usage() const { return retry_records_.session_usage(); }
   Usage new_session_usage() const { return retry_records_.new_session_usage(); }
   Usage request_id_table_usage() const { return retry_records_.request_id_table_usage(); }
@@ -107,7 +108,7 @@ class Group {
   uint64_t rows() const { return rows_; }
   uint64_t pages() const { return owned_branches_.total().pages; }
   uint64_t node_count() const {
-    return owned_branches_.total().nodes + request_id_table().summary.nodes;
+    return owned_branches_.total().nodes + request_id_table().total().nodes;
   }
   size_t branch_count() const { return owned_branches_.all().size(); }
   // The cluster's directory, which only group 0 holds. Its version is zero until one has been

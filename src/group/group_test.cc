@@ -120,7 +120,7 @@ TEST_P(RetryTest, ARecordMovesWithItsKey) {
   a.write(key, insert);
   a.move({key, key + '\0'}, b);
   EXPECT_EQ(b.write(key, insert).status, pb::Reply::DONE);
-  EXPECT_EQ(a.inspect(a->request_id_table()), 0);
+  EXPECT_EQ(a.inspect(a->request_id_table().branches().back()), 0);
 }
 
 TEST_P(RetryTest, ARecordIsKeptExactlyAsLongAsItsIdCouldRun) {

@@ -248,7 +248,7 @@ TEST_P(GroupTimeTest, NorIsAnythingRunAgainIfTheUpgradeHadTooManyRecordsToRead) 
   const pb::Write early = put(kStartMs + kMinuteMs);
   a.write("k", early);
   const std::string large(kMaxValueBytes, 'v');
-  while (a->request_id_table().summary.pages <= 2000) {
+  while (a->request_id_table().total().pages <= 2000) {
     pb::Write write = caller_write(pb::Write::PUT, large, ++serial, kStartMs);
     write.set_return_previous(true);
     a.write("x", write);

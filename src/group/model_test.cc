@@ -37,7 +37,7 @@ class Story {
         found += group.inspect(owned.branch);
       }
       EXPECT_EQ(group->rows(), found);
-      group.inspect(group->request_id_table());
+      for (const tree::Branch& ids : group->request_id_table().branches()) group.inspect(ids);
       rows += found;
     }
     EXPECT_EQ(rows, model_.size());

@@ -14,12 +14,14 @@ constexpr size_t kFingerprintBytes = sizeof(uint64_t);
 constexpr size_t kCallerIdBytes = 16;
 
 // A zero byte becomes 0 1, so that 0 0 can end the key and the order of keys is kept.
-std::string escaped(std::string_view key) {
-  std::string bytes;
+std::string escaped(std::string_view key, size_t spare_bytes = 0) {
+  std::string bytes(2 * key.size() + spare_bytes, '\1');
+  size_t size = 0;
   for (const char byte : key) {
-    bytes.push_back(byte);
-    if (byte == '\0') bytes.push_back('\1');
+    bytes[size] = byte;
+    size += byte == '\0' ? 2 : 1;
   }
+  bytes.resize(size);
   return bytes;
 }
 
@@ -32,7 +34,9 @@ std::string fingerprint_bytes(const LoggedWrite& write, FeatureLevel level) {
 }  // namespace
 
 std::string row_key(std::string_view key, std::string_view caller_id) {
-  return escaped(key).append(2, '\0').append(caller_id);
+  std::string bytes = escaped(key, 2 + caller_id.size());
+  bytes.append(2, '\0').append(caller_id);
+  return bytes;
 }
 
 std::string further_row_key(std::string row_key, size_t number) {
@@ -107,10 +111,6 @@ bool could_be_leaf(const tree::Node& leaf) {
     if (row->key != further_row_key(first_key, number)) return false;
   }
   return true;
-}
-
-bool erase(tree::Edit& edit, tree::Branch& request_id_table, const KeyRange& keys) {
-  return edit.drop_range(request_id_table, rows_for(keys));
 }
 
 }  // namespace roamtree::group::request_id_table

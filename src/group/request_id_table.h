@@ -43,7 +43,4 @@ std::string change_result(std::string_view row_value,
 // by.
 bool could_be_leaf(const tree::Node& leaf);
 
-// Erases the rows for a range of keys. False if a node is missing.
-[[nodiscard]] bool erase(tree::Edit& edit, tree::Branch& request_id_table, const KeyRange& keys);
-
 }  // namespace roamtree::group::request_id_table

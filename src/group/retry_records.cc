@@ -1,6 +1,5 @@
 #include "group/retry_records.h"
 
-#include "base/bound.h"
 #include "base/keys.h"
 #include "base/probes.h"
 #include "base/uuid.h"
@@ -22,9 +21,8 @@ constexpr uint64_t kOldestWritesDivisor = 8;
 // these, or by the second if that is more.
 constexpr uint64_t kCancellationsDivisor = 4;
 constexpr uint64_t kLeastCancellationBytes = 4 << 20;
-// Bounds the time that one purge takes to apply.
-const Bound kRequestIdTableRowsPerPurge{"retry records in a purge", 2000, /*least=*/1};
-constexpr size_t kLeavesPerStepOfPass = 16;
+// Hot keys have far more records than rows, so a slice may have this many times the pages of those.
+constexpr uint64_t kRecordPagesFactor = 4;
 // A slice that did not fit in a packet could be neither adopted nor refused, and would stay sealed.
 // So a slice's sessions may take at most their bound divided by this, which is usually 4 MiB.
 constexpr size_t kSlicesPerSessionBound = 8;
@@ -61,14 +59,12 @@ bool has_room_in_request_id_table(Usage request_id_table, uint64_t value_bytes) 
 
 void RetryRecords::save(pb::SavedGroup& saved) const {
   sessions_.export_to(*saved.mutable_sessions(), KeyRange{});
-  save_branch(table_, *saved.mutable_request_id_table());
-  if (pass_from_) saved.set_purge_ahead_from(*pass_from_);
+  table_.save(saved);
 }
 
 void RetryRecords::restore(const pb::SavedGroup& saved) {
   sessions_.import_from(saved.sessions());
-  table_ = restore_branch(saved.request_id_table());
-  if (saved.has_purge_ahead_from()) pass_from_ = saved.purge_ahead_from();
+  table_.restore(saved);
 }
 
 Usage RetryRecords::session_usage() const {
@@ -84,12 +80,13 @@ Usage RetryRecords::new_session_usage() const {
 
 Usage RetryRecords::request_id_table_usage() const {
   const uint64_t limit = config_.request_id_table_bytes();
-  return {table_.summary.pages * tree::kPageBytes, limit != 0 ? limit : kUsualRequestIdTableBytes};
+  return {table_.total().pages * tree::kPageBytes, limit != 0 ? limit : kUsualRequestIdTableBytes};
 }
 
 void RetryRecords::prefetch(tree::NodeSource& nodes, const LoggedWrite& write) const {
   if (!write.has_caller_id()) return;
-  tree::descend(nodes, table_, Position{request_id_table::row_key(write.key, write.caller_id)});
+  const std::string row_key = row_key_of(write);
+  table_.find_first(nodes, {&row_key, 1});
 }
 
 RetryRecords::Lookup RetryRecords::find(tree::NodeSource& nodes, const LoggedWrite& write,
@@ -100,18 +97,10 @@ RetryRecords::Lookup RetryRecords::find(tree::NodeSource& nodes, const LoggedWri
     return Lookup::kFound;
   }
 
-  const std::string row_key = row_key_of(write);
-  const tree::Node* leaf = tree::descend(nodes, table_, Position{row_key});
-  if (leaf == nullptr) return Lookup::kNodeMissing;
-  const std::optional<tree::Row> row = leaf->find(row_key);
-  if (!row) {
-    if (write.nonce == 0) return Lookup::kAbsent;
-    const std::string cancellation = row_key_of_cancellation(write);
-    const Position at{cancellation};
-    if (!leaf->covers(at)) leaf = tree::descend(nodes, table_, at);
-    if (leaf == nullptr) return Lookup::kNodeMissing;
-    return leaf->find(cancellation) ? Lookup::kCancelled : Lookup::kAbsent;
-  }
+  const std::array keys{row_key_of(write), row_key_of_cancellation(write)};
+  const std::optional<IdGenerations::Found> row = table_.find_first(nodes, keys);
+  if (!row) return Lookup::kNodeMissing;
+  if (row->key != 0) return row->key == keys.size() ? Lookup::kAbsent : Lookup::kCancelled;
   RT_REACHED("home: a caller's ID was retried");
   if (!request_id_table::read_result(row->value, write, result)) return Lookup::kIdReused;
   return result.further_rows() == 0 ? Lookup::kFound : read_further_rows(nodes, write, result);
@@ -127,10 +116,10 @@ RetryRecords::Lookup RetryRecords::read_further_rows(tree::NodeSource& nodes,
   pb::WriteResult piece;
   for (size_t row = 1; row <= std::min<size_t>(result.further_rows(), UINT8_MAX); row++) {
     const std::string key = request_id_table::further_row_key(first_key, row);
-    const tree::Node* leaf = tree::descend(nodes, table_, Position{key});
-    const std::optional<tree::Row> found = leaf != nullptr ? leaf->find(key) : std::nullopt;
-    is_loaded &= leaf != nullptr;
-    is_whole &= found && request_id_table::read_result(found->value, write, piece);
+    const std::optional<IdGenerations::Found> found = table_.find_first(nodes, {&key, 1});
+    is_loaded &= found.has_value();
+    is_whole &=
+        found && found->key == 0 && request_id_table::read_result(found->value, write, piece);
     if (is_whole) result.mutable_value()->append(piece.value());
   }
   result.clear_further_rows();
@@ -182,8 +171,8 @@ bool RetryRecords::has_room_for(const LoggedWrite& write, uint64_t value_bytes) 
   return has_room_for_session(claim.room, claim.bytes + value_bytes);
 }
 
-bool RetryRecords::record(tree::Edit& edit, const LoggedWrite& write,
-                          const pb::WriteResult& result) {
+bool RetryRecords::record(tree::Edit& edit, const LoggedWrite& write, const pb::WriteResult& result,
+                          uint64_t now_ms) {
   if (!write.has_caller_id()) {
     const uint64_t request = write.kind == pb::Write::CANCEL ? Sessions::kCancellation
                              : is_bounded()                  ? session_fingerprint(write, level_)
@@ -192,26 +181,32 @@ bool RetryRecords::record(tree::Edit& edit, const LoggedWrite& write,
     return true;
   }
 
-  const std::string row_key = row_key_of(write);
   const uint64_t expiry_ms = request_date_ms(write) + config_.retention_ms();
-  tree::Branch table = table_;
-  const std::vector<std::string> values = request_id_table::row_values(write, level_, result);
-  for (size_t row = 0; row < values.size(); row++) {
-    const std::string key = request_id_table::further_row_key(row_key, row);
-    if (!edit.put(table, {key, values[row], expiry_ms})) return false;
+  row_values_ = request_id_table::row_values(write, level_, result);
+  row_keys_.resize(row_values_.size());
+  absl::InlinedVector<tree::Row, 1> rows;
+  for (size_t row = 0; row < row_values_.size(); row++) {
+    row_keys_[row] = request_id_table::further_row_key(row_key_of(write), row);
+    rows.push_back({row_keys_[row], row_values_[row], expiry_ms});
   }
-  table_ = std::move(table);
-  return true;
+  return table_.add(edit, rows, level_, now_ms);
+}
+
+uint64_t RetryRecords::pages_in_slice(uint64_t pages_of_rows) const {
+  if (level_ < kIdGenerations) return pages_of_rows;
+  return std::min(pages_of_rows, UINT64_MAX / kRecordPagesFactor) * kRecordPagesFactor;
+}
+
+std::optional<std::string> RetryRecords::end_of_slice(tree::NodeSource& nodes,
+                                                      const std::string& low,
+                                                      uint64_t pages) const {
+  return table_.end_of_slice(nodes, low, pages_in_slice(pages));
 }
 
 std::optional<bool> RetryRecords::fit_in_slice(tree::Edit& edit, const KeyRange& keys,
                                                uint64_t max_pages) const {
   if (sessions_.export_bytes(keys) > session_usage().limit / kSlicesPerSessionBound) return false;
-  const KeyRange rows = request_id_table::rows_for(keys);
-  const std::optional<std::string> furthest =
-      tree::key_pages_away(edit, table_, Position{rows.low}, max_pages);
-  if (!furthest) return std::nullopt;
-  return lower_high(rows.high, *furthest) == rows.high;
+  return table_.fits(edit, keys, pages_in_slice(max_pages));
 }
 
 bool RetryRecords::has_room_for(const pb::Slice& slice) const {
@@ -220,23 +215,23 @@ bool RetryRecords::has_room_for(const pb::Slice& slice) const {
          (slice.request_id_table_rows().empty() || request_id_table_usage().free() > 0);
 }
 
-std::optional<tree::Branch> RetryRecords::prepare_import(tree::Edit& edit,
-                                                         const pb::Slice& slice) const {
-  tree::Branch table = table_;
+std::optional<IdGenerations> RetryRecords::prepare_import(tree::Edit& edit,
+                                                          const pb::Slice& slice) const {
+  IdGenerations table = table_;
   if (planted(Bug::kDropRetryRecordsInMove)) return table;
-  if (!edit.put_sorted(table, slice.request_id_table_rows())) return std::nullopt;
+  if (!table.add_packed(edit, slice.request_id_table_rows())) return std::nullopt;
   return table;
 }
 
-void RetryRecords::commit_import(const pb::Slice& slice, tree::Branch table) {
+void RetryRecords::commit_import(const pb::Slice& slice, IdGenerations table) {
   table_ = std::move(table);
   if (!planted(Bug::kDropRetryRecordsInMove)) sessions_.import_from(slice.sessions());
 }
 
 bool RetryRecords::forget(tree::Edit& edit, std::span<const KeyRange> ranges) {
-  tree::Branch table = table_;
+  IdGenerations table = table_;
   for (const KeyRange& range : ranges) {
-    if (is_movable(range) && !request_id_table::erase(edit, table, range)) return false;
+    if (is_movable(range) && !table.erase(edit, range)) return false;
   }
   table_ = std::move(table);
   for (const KeyRange& range : ranges) sessions_.forget_records(range);
@@ -244,44 +239,13 @@ bool RetryRecords::forget(tree::Edit& edit, std::span<const KeyRange> ranges) {
 }
 
 bool RetryRecords::has_old(uint64_t now_ms, uint64_t horizon_ms) const {
-  return is_in_pass() || table_.summary.has_expired_rows(now_ms) ||
-         sessions_.any_idle_since(horizon_ms);
-}
-
-std::optional<std::string> RetryRecords::take_step_of_pass(tree::Edit& edit, tree::Branch& table,
-                                                           uint64_t now_ms,
-                                                           std::vector<uint64_t>& dropped) const {
-  std::vector<std::string> row_keys;
-  std::string from = pass_from_.value_or("");
-  for (size_t count = 0; count < kLeavesPerStepOfPass && (count == 0 || !from.empty()); ++count) {
-    const tree::Node* leaf = tree::descend(edit, table, Position{from});
-    if (leaf == nullptr) return std::nullopt;
-    for (size_t index = 0; index < leaf->count(); ++index) {
-      std::string row_key = leaf->key_at(index);
-      const uint64_t date_ms = request_id_table::date_of(row_key);
-      if (date_ms <= now_ms + kMostFutureMs) continue;
-      dropped.push_back(date_ms);
-      row_keys.push_back(std::move(row_key));
-    }
-    from = leaf->high();
-  }
-  for (const std::string& row_key : row_keys) {
-    if (!edit.erase(table, row_key)) return std::nullopt;
-  }
-  return from;
+  return table_.has_old(now_ms, horizon_ms) || sessions_.any_idle_since(horizon_ms);
 }
 
 bool RetryRecords::purge(tree::Edit& edit, uint64_t now_ms, uint64_t horizon_ms,
                          std::vector<uint64_t>& dropped_ahead) {
-  tree::Branch table = table_;
-  const auto erased = edit.erase_expired(table, now_ms, kRequestIdTableRowsPerPurge.value());
-  if (!erased) return false;
-  if (is_in_pass()) {
-    const std::optional<std::string> next = take_step_of_pass(edit, table, now_ms, dropped_ahead);
-    if (!next) return false;
-    pass_from_ = next->empty() ? std::nullopt : next;
-  }
-  kRequestIdTableRowsPerPurge.note_use(*erased);
+  IdGenerations table = table_;
+  if (!table.purge(edit, now_ms, horizon_ms, dropped_ahead)) return false;
   RT_REACHED("home: old retry records were purged");
   table_ = std::move(table);
   sessions_.forget_idle_since(horizon_ms);
@@ -289,8 +253,9 @@ bool RetryRecords::purge(tree::Edit& edit, uint64_t now_ms, uint64_t horizon_ms,
 }
 
 bool RetryRecords::clear(tree::Edit& edit) {
-  if (!edit.drop(table_)) return false;
-  create(edit);
+  IdGenerations table = table_;
+  if (!table.clear(edit, level_)) return false;
+  table_ = std::move(table);
   sessions_ = {};
   return true;
 }

@@ -64,6 +64,7 @@
 #include <vector>
 
 #include "base/features.h"
+#include "group/id_generations.h"
 #include "group/sessions.h"
 #include "proto/group.pb.h"
 #include "tree/edit.h"
@@ -106,12 +107,12 @@ class RetryRecords {
       : config_(config), level_(level) {}
   RetryRecords(const RetryRecords&) = delete;
   // Makes the empty request ID table of a new group.
-  void create(tree::Edit& edit) { table_ = edit.create({}); }
+  void create(tree::Edit& edit) { table_.create(edit, level_); }
   void save(pb::SavedGroup& saved) const;
   void restore(const pb::SavedGroup& saved);
 
   const Sessions& sessions() const { return sessions_; }
-  const tree::Branch& request_id_table() const { return table_; }
+  const IdGenerations& request_id_table() const { return table_; }
   Usage session_usage() const;
   // The same, with the limit that holds for sessions which the group does not know yet.
   Usage new_session_usage() const;
@@ -130,11 +131,15 @@ class RetryRecords {
   bool has_room_for(const LoggedWrite& write, const tree::Node& leaf) const;
   // The same for a result whose value has this size, which may be up to walk::kMaxArgumentBytes.
   bool has_room_for(const LoggedWrite& write, uint64_t value_bytes) const;
+  // `now_ms` is the group's time. The edit must be committed before the next call.
   [[nodiscard]] bool record(tree::Edit& edit, const LoggedWrite& write,
-                            const pb::WriteResult& result);
+                            const pb::WriteResult& result, uint64_t now_ms);
 
   // Moves.
 
+  // How far a slice of so many pages that begins at `low` may go, for its records' sake.
+  std::optional<std::string> end_of_slice(tree::NodeSource& nodes, const std::string& low,
+                                          uint64_t pages) const;
   // Whether the records of these keys are few enough to travel in one slice.
   std::optional<bool> fit_in_slice(tree::Edit& edit, const KeyRange& keys,
                                    uint64_t max_pages) const;
@@ -143,8 +148,8 @@ class RetryRecords {
   bool has_room_for(const pb::Slice& slice) const;
   // Importing takes two steps, because the caller has more to do in between that may fail. The
   // first changes no record, and returns the new request ID table to be passed to the second.
-  std::optional<tree::Branch> prepare_import(tree::Edit& edit, const pb::Slice& slice) const;
-  void commit_import(const pb::Slice& slice, tree::Branch table);
+  std::optional<IdGenerations> prepare_import(tree::Edit& edit, const pb::Slice& slice) const;
+  void commit_import(const pb::Slice& slice, IdGenerations table);
   // Drops the records of keys that have left the group.
   [[nodiscard]] bool forget(tree::Edit& edit, std::span<const KeyRange> ranges);
 
@@ -158,8 +163,8 @@ class RetryRecords {
                            std::vector<uint64_t>& dropped_ahead);
   // Records of a wrong time move with their keys, and would stay until that time comes. Inner nodes
   // know only the earliest expiry below them, so it takes a pass over every leaf to find them.
-  void begin_pass() { pass_from_ = ""; }
-  bool is_in_pass() const { return pass_from_.has_value(); }
+  void begin_pass() { table_.begin_pass(); }
+  bool is_in_pass() const { return table_.is_in_pass(); }
   // Drops every record. The caller must bar their dates, to keep invariant 1.
   [[nodiscard]] bool clear(tree::Edit& edit);
 
@@ -173,16 +178,15 @@ class RetryRecords {
   Claim claim_of(const LoggedWrite& write) const;
   Lookup read_further_rows(tree::NodeSource& nodes, const LoggedWrite& write,
                            pb::WriteResult& result) const;
-  // Returns where the next step begins, which is "" at the end.
-  std::optional<std::string> take_step_of_pass(tree::Edit& edit, tree::Branch& table,
-                                               uint64_t now_ms,
-                                               std::vector<uint64_t>& dropped) const;
+  uint64_t pages_in_slice(uint64_t pages_of_rows) const;
 
   const pb::Config& config_;
   const FeatureLevel& level_;
   Sessions sessions_;
-  tree::Branch table_;
-  std::optional<std::string> pass_from_;
+  IdGenerations table_;
+  // The rows of the latest record, which its edit points into.
+  std::vector<std::string> row_keys_;
+  std::vector<std::string> row_values_;
 };
 
 }  // namespace roamtree::group

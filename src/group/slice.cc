@@ -10,27 +10,19 @@ namespace roamtree::group {
 namespace {
 
 // The entry that adopts a slice must fit in a packet, with what an append adds to it, or it could
-// never be replicated. A source seals no more than about 6 MiB.
+// never be replicated. A source seals no more than about 12 MiB.
 constexpr size_t kMaxSliceBytes = kMaxPacketBytes - (64 << 10);
-
-bool pack_rows(tree::NodeSource& nodes, NodeId id, const KeyRange& range, tree::RowWriter& rows) {
-  return tree::for_each_leaf(nodes, id, range, [&](const tree::Node& leaf) {
-    rows.add_leaf(leaf, range.low, range.high, tree::Direction::kForwards);
-  });
-}
 
 }  // namespace
 
 std::optional<KeyRange> measure_slice(const Group& group, tree::NodeSource& nodes,
                                       const KeyRange& range, uint64_t pages) {
   const OwnedBranch& owned = *group.owned_branches().find(Position{range.low});
-  const std::string table_low = request_id_table::rows_for(range).low;
   const auto by_rows = tree::key_pages_away(nodes, owned.branch, Position{range.low}, pages);
-  const auto by_table =
-      tree::key_pages_away(nodes, group.request_id_table(), Position{table_low}, pages);
-  if (!by_rows || !by_table) return std::nullopt;
-  const std::string table_high = request_id_table::written_key(*by_table);
-  return KeyRange{range.low, std::string(lower_high(range.high, lower_high(*by_rows, table_high)))};
+  const auto by_records = group.retry_records().end_of_slice(nodes, range.low, pages);
+  if (!by_rows || !by_records) return std::nullopt;
+  return KeyRange{range.low,
+                  std::string(lower_high(range.high, lower_high(*by_rows, *by_records)))};
 }
 
 std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& nodes,
@@ -38,14 +30,12 @@ std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& node
   const OwnedBranch& owned = *group.owned_branches().find(Position{range.low});
   PackedSlice packed;
   pb::Slice& slice = packed.slice;
-  tree::RowWriter rows(*slice.mutable_rows());
-  tree::RowWriter records(*slice.mutable_request_id_table_rows());
-  const bool has_rows = pack_rows(nodes, owned.branch.root, range, rows);
+  const auto rows = tree::pack_rows(nodes, owned.branch, range, *slice.mutable_rows());
   const bool has_records =
-      pack_rows(nodes, group.request_id_table().root, request_id_table::rows_for(range), records);
-  if (!has_rows || !has_records) return std::nullopt;
+      group.request_id_table().pack(nodes, range, *slice.mutable_request_id_table_rows());
+  if (!rows || !has_records) return std::nullopt;
 
-  packed.rows = rows.count();
+  packed.rows = *rows;
   slice.set_low(range.low);
   slice.set_high(range.high);
   slice.set_epoch(owned.epoch + 1);
@@ -65,8 +55,8 @@ std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& node
 
 std::optional<pb::Slice> pack_retry_records(const Group& group, tree::NodeSource& nodes) {
   pb::Slice slice;
-  tree::RowWriter records(*slice.mutable_request_id_table_rows());
-  if (!pack_rows(nodes, group.request_id_table().root, KeyRange{}, records)) return std::nullopt;
+  std::string& records = *slice.mutable_request_id_table_rows();
+  if (!group.request_id_table().pack(nodes, KeyRange{}, records)) return std::nullopt;
   group.sessions().export_to(*slice.mutable_sessions(), KeyRange{});
   return slice;
 }

@@ -210,7 +210,7 @@ class TestGroup {
     std::string bytes = std::to_string(effect.apply_result.status);
     bytes += effect.apply_result.result.SerializeAsString();
     for (const tree::NodeRef& node : effect.changes.written) bytes += node->bytes();
-    if (const auto& change = effect.changes.in_place) bytes += nodes.peek(change->leaf)->bytes();
+    for (const auto& change : effect.changes.in_place) bytes += nodes.peek(change.leaf)->bytes();
     return bytes;
   }
 

@@ -73,7 +73,7 @@ bool WriteApplier::apply(const LoggedWrite& write, tree::Edit& edit, ApplyResult
   if (apply_result.result.expiry_ms() != tree::kNoExpiry) {
     apply_result.result.set_total_shift_ms(hold_shift_.total_ms());
   }
-  if (!retry_records_.record(edit, write, apply_result.result)) return false;
+  if (!retry_records_.record(edit, write, apply_result.result, time_.now_ms())) return false;
 
   // Nothing can fail from here on, so the write takes effect.
   time_.note_used(request_date_ms(write));
@@ -169,7 +169,7 @@ bool WriteApplier::conclude(const LoggedWrite& write, tree::Edit& edit, ApplyRes
   if (!step_run_.stage(edit)) return false;
   const int64_t row_change = edit.row_change();
   if (result.expiry_ms() != tree::kNoExpiry) result.set_total_shift_ms(hold_shift_.total_ms());
-  if (!retry_records_.record(edit, write, result)) return false;
+  if (!retry_records_.record(edit, write, result, time_.now_ms())) return false;
   time_.note_used(request_date_ms(write));
   commit_step_run(row_change);
   apply_result.status = status_of(result);

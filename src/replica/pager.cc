@@ -67,7 +67,7 @@ void Pager::commit(tree::Changes changes) {
       slots_.erase(found);
     }
   }
-  if (changes.in_place) change_in_place(*changes.in_place);
+  for (const tree::LeafChange& change : changes.in_place) change_in_place(change);
 }
 
 // A checkpoint that is being written holds a reference to its image of the leaf, so that is copied.

@@ -1,6 +1,7 @@
 #include "tree/branch.h"
 
 #include "base/check.h"
+#include "tree/rows.h"
 
 namespace roamtree::tree {
 namespace {
@@ -88,6 +89,15 @@ bool for_each_leaf(NodeSource& source, NodeId id, const KeyRange& range,
   return complete;
 }
 
+std::optional<size_t> pack_rows(NodeSource& source, const Branch& branch, const KeyRange& range,
+                                std::string& packed) {
+  RowWriter rows(packed);
+  const bool is_complete = for_each_leaf(source, branch.root, range, [&](const Node& leaf) {
+    rows.add_leaf(leaf, range.low, range.high, Direction::kForwards);
+  });
+  return is_complete ? std::optional(rows.count()) : std::nullopt;
+}
+
 std::optional<std::string> key_pages_away(NodeSource& source, const Branch& branch, Position from,
                                           uint64_t pages) {
   if (branch.root_level == 0) return from.before ? branch.range.low : branch.range.high;
@@ -100,6 +110,18 @@ std::optional<std::string> key_pages_away(NodeSource& source, const Branch& bran
   const std::optional<KeyRange> leaf = leaf_at_page(source, path.front(), page);
   if (!leaf) return std::nullopt;
   return from.before ? leaf->low : leaf->high;
+}
+
+std::optional<uint64_t> pages_across(NodeSource& source, const Branch& branch,
+                                     const KeyRange& range) {
+  if (branch.root_level == 0 || !is_below(range.low, range.high)) return 0;
+  const Position first{range.low};
+  const Position last{range.high, true};
+  Path to_first;
+  Path to_last;
+  const bool has_first = descend(source, branch, first, 1, &to_first) != nullptr;
+  if (descend(source, branch, last, 1, &to_last) == nullptr || !has_first) return std::nullopt;
+  return pages_of_leaf(to_last, last).begin - pages_of_leaf(to_first, first).begin;
 }
 
 void find_expired_leaves(NodeSource& source, const Branch& branch, std::string_view from,

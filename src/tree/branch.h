@@ -53,12 +53,22 @@ const Node* descend(NodeSource& source, const Branch& branch, Position at, uint3
 bool for_each_leaf(NodeSource& source, NodeId id, const KeyRange& range,
                    absl::FunctionRef<void(const Node&)> use);
 
+// Appends the range's rows to `packed` (rows.h), and returns how many there were. Empty if a node
+// is missing.
+std::optional<size_t> pack_rows(NodeSource& source, const Branch& branch, const KeyRange& range,
+                                std::string& packed);
+
 // A fence about `pages` away from `from`, which must be in the branch: to the left if `from` is the
 // gap before a key, else to the right. So Position{range.low} measures from the branch's start and
 // Position{range.high, true} from its end. The answer is at least the far fence of `from`'s leaf
 // and at most the branch's own. Reads no leaves. Empty if a node is missing.
 std::optional<std::string> key_pages_away(NodeSource& source, const Branch& branch, Position from,
                                           uint64_t pages);
+
+// The pages from the first leaf that overlaps a range of the branch to the start of the last one.
+// Reads no leaves. Empty if a node is missing.
+std::optional<uint64_t> pages_across(NodeSource& source, const Branch& branch,
+                                     const KeyRange& range);
 
 // Finds the leaves, from `from` onwards, that hold rows expired by `now_ms`. Adds their fences to
 // `found` until it has `limit` ranges, and begins to load them. The search stops early at an inner

@@ -1,8 +1,9 @@
 // What an edit starts from, and what it leaves for its group to commit.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
-#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -34,13 +35,16 @@ struct LeafChange {
   void apply_to(NodeRef& node) const { NodeBuilder::splice(node, splice, version); }
 };
 
+// A write changes a row, and perhaps the request ID table.
+using LeafChanges = absl::InlinedVector<LeafChange, 2>;
+
 struct Changes {
   // New and replaced nodes, and the IDs of those that existed before and no longer do. No ID occurs
   // twice, and both are in order of ID.
   std::vector<NodeRef> written;
   std::vector<NodeId> freed;
-  // Its leaf is in neither of those lists.
-  std::optional<LeafChange> in_place;
+  // Their leaves differ, and are in neither of those lists.
+  LeafChanges in_place;
   Counters counters;
   // Rows added less rows erased. The rows of a dropped branch are not counted, since its leaves are
   // not read.

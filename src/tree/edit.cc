@@ -226,8 +226,8 @@ bool Edit::change_in_place(const Branch& branch, const Node& leaf, const Splice&
   const bool may_merge = !change.adds && branch.root_level > 0;
   if (may_merge && is_underfull(leaf, nodes_.node_limit(), leaf.size() - *size)) return false;
 
-  RT_CHECK(!in_place_);
-  in_place_ = {leaf.id(), nodes_.new_version(), change};
+  RT_CHECK(std::ranges::count(in_place_, leaf.id(), &LeafChange::leaf) == 0);
+  in_place_.push_back({leaf.id(), nodes_.new_version(), change});
   row_change_ += (change.adds ? 1 : 0) - (change.removes ? 1 : 0);
   return true;
 }

@@ -124,7 +124,7 @@ class Edit final : public NodeSource {
   Workspace nodes_;
   const bool is_bounded_;
   bool stops_loads_ = is_bounded_;
-  std::optional<LeafChange> in_place_;
+  LeafChanges in_place_;
   int64_t row_change_ = 0;
   std::string* change_list_ = nullptr;
   const KeptRows* kept_ = nullptr;

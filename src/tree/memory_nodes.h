@@ -22,7 +22,7 @@ class MemoryNodes : public NodeSource {
   void commit(const Changes& changes) {
     for (const NodeRef& node : changes.written) nodes_[node->id()] = node;
     for (NodeId id : changes.freed) RT_CHECK(nodes_.erase(id) == 1);
-    if (changes.in_place) changes.in_place->apply_to(nodes_.at(changes.in_place->leaf));
+    for (const LeafChange& change : changes.in_place) change.apply_to(nodes_.at(change.leaf));
     counters_ = changes.counters;
   }
 

@@ -108,8 +108,20 @@ Instant Mover::turn(Instant now) {
     const Instant again = move.ask_at > now ? move.ask_at : now + settings_.move_retry;
     wake = std::min(wake, again);
   }
-  std::erase_if(moves_, [](const auto& move) { return move.second.stage == Stage::kOver; });
+  remove_finished();
   return wake;
+}
+
+void Mover::remove_finished() {
+  for (auto next = moves_.begin(); next != moves_.end();) {
+    const auto each = next++;
+    if (each->second.stage != Stage::kOver) continue;
+    const auto finished = moves_.extract(each);
+    const Move& move = finished.mapped();
+    if (!move.rest || !move.outcome.has_route()) continue;
+    // The target has agreed to the burden of the whole range.
+    begin(*move.rest, finished.key(), {.reason = move.purpose.reason, .lent = move.purpose.lent});
+  }
 }
 
 std::vector<GroupId> Mover::take_decliners() {
@@ -170,6 +182,9 @@ void Mover::measure(Move& move) {
       group::measure_slice(leadership_.group(), nodes, move.range, settings_.slice_pages);
   if (!range) return;
   if (!is_below(range->low, range->high)) return move.enter(Stage::kOver);
+  if (range->high != move.range.high && move.purpose.reason == pb::Handover::HOT) {
+    move.rest = KeyRange{range->high, move.range.high};
+  }
   move.range = *range;
   const auto packed = group::pack_slice(leadership_.group(), nodes, move.range);
   if (!packed) return;

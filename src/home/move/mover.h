@@ -131,6 +131,8 @@ class Mover {
   struct Move {
     KeyRange range;
     Purpose purpose;
+    // The part of a hot range that its retry records have kept out of this slice. It goes next.
+    std::optional<KeyRange> rest;
     Stage stage = Stage::kMeasuring;
     // Before the seal, a move that gets nowhere is given up.
     Instant give_up_at = kNever;
@@ -153,6 +155,7 @@ class Mover {
 
   KeyRange short_of_moves(KeyRange range) const;
   void advance(GroupId target, Move& move, Instant now);
+  void remove_finished();
   void measure(Move& move);
   void seal(GroupId target, Move& move);
   void offer(GroupId target, Move& move, Instant now);
