@@ -334,10 +334,10 @@ Instant Host::flush() {
   deadline = std::min(deadline, scrubber_.run(open_, now));
   deadline = std::min(deadline, checkpoint_scheduler_.run(open_, may_release_log, now));
   if (!std::exchange(had_head_start_, false)) {
-    flush_log(now);
+    deadline = std::min(deadline, flush_log(now));
   } else if (context_.log.is_gathering()) {
     RT_REACHED("replica: entries were left for the next turn's batch");
-    deadline = now;
+    deadline = std::min(deadline, std::max(now, next_sync_at_));
   }
   save_token();
   context_.cache.end_turn(now);
@@ -365,10 +365,14 @@ Instant Host::retry_for_room(Instant now) {
   return retry_at_ = now + DiskRoom::kRetryInterval;
 }
 
-void Host::flush_log(Instant now) {
+Instant Host::flush_log(Instant now) {
+  if (!context_.log.is_gathering()) return kNever;
+  if (now < next_sync_at_) return next_sync_at_;
+  next_sync_at_ = now + sync_interval_;
   if (!context_.log.is_writing()) batch_sent_at_ = now;
   context_.log.flush();
   save_token();
+  return kNever;
 }
 
 void Host::load_token() {

@@ -80,6 +80,10 @@ class Host {
   // Runs the timers, hands new entries to the log as one batch, posts messages, and starts loads
   // and checkpoints. Returns when the next turn is due.
   Instant flush();
+  // Links send once in each `gap`, so the log need be synced no more often. The interval is a
+  // little shorter, so that a follower's entries seldom wait although its leader's packets come
+  // unevenly.
+  void pace_syncs(Duration gap) { sync_interval_ = gap * 3 / 4; }
 
   // Not ok once the disk has failed. The host then does nothing more, and the server must stop.
   const store::Status& failure() const { return failure_; }
@@ -121,7 +125,8 @@ class Host {
   };
 
   void replay_log();
-  void flush_log(Instant now);
+  // Returns when to call again.
+  Instant flush_log(Instant now);
   void log_synced(const store::Status& status);
   void load_token();
   void save_token();
@@ -156,6 +161,8 @@ class Host {
   std::map<GroupId, ReplayedLog> vanished_;
   Instant retry_at_ = Instant::min();
   bool had_head_start_ = false;
+  Duration sync_interval_{};
+  Instant next_sync_at_ = Instant::min();
   // When the log's batch in flight, if any, was sent.
   Instant batch_sent_at_ = context_.clock.now();
   Duration sync_time_{};

@@ -62,6 +62,19 @@ TEST_F(HostTest, KeepsEveryAppliedEntryThroughPowerCutsToAll) {
   }
 }
 
+TEST_F(HostTest, SyncsAboutOnceInEachGapAndStrandsNoEntry) {
+  constexpr Duration kGap = 8ms;
+  begin();
+  for (const size_t server : kThree) cluster.host(server).pace_syncs(kGap);
+  const store::Log& log = cluster.host(cluster.leader(kGroup).value_or(0)).log();
+  const store::LogPosition before = log.end();
+  const Instant began = cluster.now();
+  ASSERT_TRUE(cluster.write(kGroup, 400));
+  EXPECT_LT(log.bytes_since(before) / store::kBlockBytes, 1.5 * (cluster.now() - began) / kGap);
+  cluster.run_for(2 * kGap);
+  EXPECT_EQ(log.backlog_bytes(), 0);
+}
+
 TEST_F(HostTest, MakesProgressWithNoRoomInTheCacheAndASlowDisk) {
   cluster.settings.cache_bytes = 0;
   cluster.settings.checkpoint_bytes = 1;

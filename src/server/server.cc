@@ -194,6 +194,7 @@ Instant Server::run_due_work() {
   control_admission_.end_turn();
   demand_.decay(working.began());
   if (noted_cluster_ != transport_.cluster()) save_clock_note();
+  replicas_.pace_syncs(directory_.gap());
   replicas_.apply();
   homes_.walker().witnesses().give_up_late(working.began());
   take_witnessed_replies();
