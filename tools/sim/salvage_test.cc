@@ -624,7 +624,8 @@ TEST(Salvage, NamesAConditionalWriteToARowThatALoadMayNotHaveReached) {
   DamagedSite site;
   site.stop_checkpoints();
   ASSERT_TRUE(site.alice.load({{"k010a", "loaded"}}).ok());
-  site.alice.insert("k010a", "inserted");
+  // It loses, and is logged only because of its ID.
+  site.alice.insert("k010a", "inserted", {.request_id = site.cluster.new_request_id()});
   site.cluster.wait(1s);
   site.kill_all();
   site.rot(site.servers[0], "k100");

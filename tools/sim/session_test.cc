@@ -14,7 +14,7 @@ class StuckWriteStory : public testing::Test {
  protected:
   void SetUp() override {
     found(cluster);
-    ASSERT_TRUE(alice.put("large", std::string(kMaxValueBytes, 'x')).ok());
+    ASSERT_TRUE(alice.put("large", large).ok());
     healthy = cluster.owner_of("large");
     ASSERT_EQ(cluster.move({"s", ""}, group_other_than({healthy}, cluster)), "");
     ASSERT_TRUE(alice.put("stuck", "").ok());
@@ -33,13 +33,17 @@ class StuckWriteStory : public testing::Test {
   Cluster cluster{{.server = {.home = {.session_bytes = 4 << 20, .tidy_interval = 1h}}}};
   SimulatedClient& alice = cluster.add_client(Policy::kRoute);
   GroupId healthy{};
+  const std::string large = std::string(kMaxValueBytes, 'x');
+  // Its retry record holds the large value.
+  const check::Call swap{
+      .kind = check::Kind::kPut, .key = "large", .value = large, .return_previous = true};
 };
 
 TEST_F(StuckWriteStory, OtherGroupsSoonStopKeepingItsClientsResults) {
   for (int round = 0; round < 200; round++) {
     if (round % 10 == 0) begin_stuck_write();
     cluster.wait(50ms);
-    ASSERT_EQ(alice.insert("large", "").outcome, Outcome::kNo);
+    ASSERT_EQ(alice.call(swap).value, large);
   }
   EXPECT_LT(state_of(healthy, cluster).sessions().bytes(), 25 * kMaxValueBytes);
 }
@@ -47,16 +51,15 @@ TEST_F(StuckWriteStory, OtherGroupsSoonStopKeepingItsClientsResults) {
 TEST_F(StuckWriteStory, AFloodBehindItIsSlowedAndAnswered) {
   begin_stuck_write();
   cluster.wait(10ms);
-  int lost = 0;
+  int made = 0;
   for (int call = 0; call < 600; call++) {
-    alice.begin({.kind = check::Kind::kInsert, .key = "large", .value = ""},
-                [&](const check::Call& ended) { lost += ended.result.outcome == Outcome::kNo; });
+    alice.begin(swap, [&](const check::Call& ended) { made += ended.result.ok(); });
   }
-  while (lost < 600 && cluster.now() < Instant{} + 60s) {
+  while (made < 600 && cluster.now() < Instant{} + 60s) {
     cluster.wait(5ms);
     ASSERT_LT(state_of(healthy, cluster).sessions().bytes(), 2 << 20);
   }
-  EXPECT_EQ(lost, 600);
+  EXPECT_EQ(made, 600);
 }
 
 TEST(ShortLivedClients, AreAllServedAndSoIsOneThatStays) {
