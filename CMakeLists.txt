@@ -25,7 +25,7 @@ foreach(layer
     src/base proto src/tree src/flow src/net src/store src/raft src/replica src/routing src/walk
     src/group src/balance src/home src/client src/admin src/control src/server src/version
     src/monitor src/gateway src/cli
-    tools/check tools/traffic tools/model tools/sim tools/simbench tools/bench
+    tools/check tools/traffic tools/model tools/sim tools/bench
     tools/cost tools/fuzz)
   add_subdirectory(${layer})
 endforeach()

@@ -108,7 +108,7 @@ Each bug was planted, and seeds were run from 1 in batches of 48 until a batch b
 - **A cost that is no longer paid is no longer measured,** so one slow sample could rule mirrors out for good. An old cost now counts as no more than the usual one. That has its own price: where a change really is 200 times dearer than usual, two clients fetched 120 leaves a second to find that out again, until [a cost was believed for longer](outside-check-3.md#the-choice-flapped).
 - **Clients behind a relay were told the home's price for a read.** Whenever the home was short of time, 400 clients each began to fetch from it what their relays already held, and then gave it up. A relay now withholds
   such offers, and quotes its own price. On `onsale` at 2.5M that cut the clients' fetches to a fortieth, and the writes' p99 from 57 ms to 50.
-- **The test of `shift` could not stay in the simulator without costs,** where every measurement is a few ticks of the clock. It is now [`choice_test.cc`](../tools/simbench/choice_test.cc).
+- **The test of `shift` could not stay in the simulator without costs,** where every measurement is a few ticks of the clock. It became `tools/simbench/choice_test.cc` (in 44c0591).
 - **A story that could not fail.** The story of the sealed leaf was carried over as it was, and passed with its bug planted: a check now names the range once, by the leaf that had stayed.
 - **The simulator first charged a mirror what a replica pays** for a change, which is three times too much.
 

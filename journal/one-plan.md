@@ -60,7 +60,7 @@ also has batched writes. The demand was stated by a trial change to the clients 
 | `append` at 100,000: moves, and p99 | 0, 25 | 0, 25 | 1, 25 |
 | Shape 2 of `random`, three keys that slide: the same | 18, 27 | 7, 31 | 12, 28 |
 
-That `drop` takes nearly all that those servers have, and its first second is still late. With room to spare, in [the test](../tools/simbench/plan_test.cc), the slowest call took 157 ms after 7 moves, and 450 ms after 17
+That `drop` takes nearly all that those servers have, and its first second is still late. With room to spare, in `tools/simbench/plan_test.cc` (in 44c0591), the slowest call took 157 ms after 7 moves, and 450 ms after 17
 when the demand was ignored.
 
 On the whole simulated fleet, with 400 clients that go direct under `route`, `drop` at 600,000 **fails both before and after**. The slowest call took 2,114 ms before and 1,132 after, with 83 and 39 moves in two seconds.

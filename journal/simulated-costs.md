@@ -6,7 +6,8 @@ To save time, one simulated operation stands for several real ones, and each pac
 With one figure for a fleet's speed, fitted to one of its runs, the latencies of four other runs were predicted to within a third, two of them failures.
 Without that figure it missed one of those failures altogether. So it compares designs, and does not tell what an unseen fleet will carry.
 
-[docs/simulated-benchmark.md](../docs/simulated-benchmark.md) says how to use it.
+**It has been removed.** It chose a control of load that lost on real machines, where the median was two to seven times that of the control before. Commit 44c0591 has the code, in `tools/simbench`, and its manual.
+The count of background messages needed no prices, and is now `tools/sim/background_test.cc`.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A thousand servers
 
-**The question.** Does any server's work grow with the cluster? `roamtree-scale` (now `roamtree-simbench background`) runs the real servers and clients in the
+**The question.** Does any server's work grow with the cluster? `roamtree-scale` (now `tools/sim/background.h`) runs the real servers and clients in the
 simulator, with default settings and the same share for each server at every size: four groups with one branch each, and four
 clients making ten calls a second on uniform keys. It counts every message that a server sends or receives. It does not count CPU.
 Seed 1; [all the output](../docs/results/thousand-servers.txt). No call failed at any size, through the loss of a server.

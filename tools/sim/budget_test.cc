@@ -1,6 +1,5 @@
 // What an operation may cost in round trips, waits, packets and log entries. These are counts, and
 // hold on any machine. Lower a budget when a change saves something.
-// simbench/budget_test.cc has the budgets of a cluster under load.
 #include "sim/testing.h"
 
 namespace roamtree::sim {

@@ -1,5 +1,5 @@
 // The plan (balance/plan.h) in a whole cluster. Work takes no time here, so servers are told to
-// count each operation as some. tools/simbench has the tests in which they are really saturated.
+// count each operation as some.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 

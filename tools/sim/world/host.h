@@ -4,7 +4,7 @@
 // was on its way to a process is dropped when that process stops. A Host lasts as long as its
 // Fabric, and must not be stopped from inside its own turn.
 //
-// Here a turn takes next to no time. tools/simbench/priced_host.h has a Host whose work has costs.
+// Here a turn takes next to no time.
 #pragma once
 
 #include <optional>

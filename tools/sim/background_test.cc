@@ -1,4 +1,4 @@
-#include "simbench/background.h"
+#include "sim/background.h"
 
 #include <gtest/gtest.h>
 

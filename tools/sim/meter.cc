@@ -1,4 +1,4 @@
-#include "simbench/meter.h"
+#include "sim/meter.h"
 
 #include "base/check.h"
 

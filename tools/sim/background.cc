@@ -1,4 +1,4 @@
-#include "simbench/background.h"
+#include "sim/background.h"
 
 #include <fmt/format.h>
 
@@ -122,19 +122,6 @@ class Experiment {
 
 void measure_background(size_t servers, uint64_t seed, absl::FunctionRef<void(Phase)> ended) {
   Experiment(servers, seed).run(ended);
-}
-
-void print(const Phase& phase) {
-  fmt::print("\n{}: {} calls, {} failed, {} changes to the directory\n", phase.name, phase.calls,
-             phase.failed_calls, phase.directory_changes);
-  fmt::print("{:<14}{:>12}{:>10}{:>12}{:>10}\n", "", "messages/s", "most", "bytes/s", "most");
-  for (size_t purpose = 0; purpose < phase.flows.size(); purpose++) {
-    const auto& [messages, bytes] = phase.flows[purpose];
-    if (messages.most == 0) continue;
-    fmt::print("{:<14}{:>12.1f}{:>10.1f}{:>12.0f}{:>10.0f}\n", kPurposeNames[purpose],
-               messages.mean, messages.most, bytes.mean, bytes.most);
-  }
-  std::fflush(stdout);
 }
 
 }  // namespace roamtree::sim

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "simbench/meter.h"
+#include "sim/meter.h"
 
 namespace roamtree::sim {
 
@@ -20,6 +20,5 @@ struct Phase {
 
 // The phases are: idle; all clients start at once; steady; a server is lost; it is replaced.
 void measure_background(size_t servers, uint64_t seed, absl::FunctionRef<void(Phase)> ended);
-void print(const Phase& phase);
 
 }  // namespace roamtree::sim
