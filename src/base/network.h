@@ -58,9 +58,6 @@ class Network {
   virtual LoopTimes loop_times() const { return {}; }
   // While the loop is busy, it should let arrivals gather for this long between turns.
   virtual void set_pace(Duration /*pace*/) {}
-  // Says that the next packet on this link was not allowed to leave within `gap` of the last. The
-  // simulator needs this to tell how many packets a higher rate would have made.
-  virtual void note_gap(LinkId /*link*/, Duration /*gap*/) {}
   // Marks a link to another server, whose packets are delivered early (see Process::head_start).
   virtual void favour(LinkId /*link*/) {}
   // Who sent the packet that is being delivered on this link. Null on a network without

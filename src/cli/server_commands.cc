@@ -106,7 +106,7 @@ std::vector<CLI::Option*> add_tuning_flags(CLI::App& command, ServeRequest& requ
   return {add_parsed(command, "--rtt-ms", "MS", request.rtt_ms, between(0.0, 10'000.0),
                      "Add this to every link's round trip, for experiments"),
           add_parsed(command, "--pace-ms", "MS", request.pace_ms, between(0.0, 20.0),
-                     "The longest time between turns under load (default: 1; 0 never pauses)"),
+                     "The longest time between turns under load (default: 2; 0 never pauses)"),
           add_parsed(
               command, "--lend-above", "SHARE", request.lend_above, between(0.0, 1.0),
               "Consider giving hot keys away when busier than this (default: 0.5; 1 never does)"),

@@ -1,13 +1,13 @@
-// The batching rule: wait for a packet to fill only as far as packets are what the machines at its
-// two ends are short of. See journal/batching.md.
+// Every wait that a process makes on purpose. There are two. See journal/few-waits.md.
 //
-// Waiting twice as long halves the time that a process spends on packets. So each process asks for
-// a *gap* between the packets on any one of its links, in proportion to the share of its time that
-// they take and to the price of that time (signal.h). A longer gap lowers both, so the gap settles
-// where the waiting that it adds is worth the time that it saves. An idle process asks for none,
-// and a link that has been quiet for a gap never waits.
+// The *turn*: a busy loop lets arrivals gather for a short, fixed time (net/pacer.h). An idle loop
+// does not.
 //
-// The same gap sets the *pace*: how long a busy loop lets arrivals gather between its turns.
+// The *gap*: the least time between two packets on a link, if what is in them can wait. The planner
+// publishes one gap for the whole cluster (balance/topology.h), which is zero while packets are
+// cheap. A link that has been quiet for a gap never waits. Only three links of a relayed call are
+// timed by it: client to relay, relay to home, and relay to client. A home's answers, and all that
+// passes between replicas, follow the packets that caused them.
 #pragma once
 
 #include <cstdint>
@@ -26,15 +26,14 @@ enum class Urgency : uint8_t {
   kPiggybacked,
 };
 
-// What a process's packets cost it, as the gap that they would be worth. This has no bound. Where
-// it is longer than a detour, callers do better to go through a relay (routing/relays.h).
-Duration packet_toll(const Signal& signal);
-Duration wanted_gap(const Signal& signal);
-Duration wanted_pace(const Signal& signal);
+// No loop pauses for longer than this between its turns.
+inline constexpr Duration kLongestTurn = 2ms;
 
-// The least time between two packets on a link. `overdue` is for how long, beyond a round trip, the
-// peer had left this process's requests unanswered when the last one left. So, as by Nagle's rule,
-// a peer that falls behind gets fewer packets before it can say so.
-Duration gap_between(Duration wanted_here, Duration wanted_there, Duration overdue);
+// How far apart a busy loop's turns begin, in a cluster with this gap.
+Duration turn_for(Duration gap);
+
+// The gap that a client needs on its own links, both ways, if the cluster's is shorter. It is zero
+// unless the client's machine is short of cores, which the planner cannot see.
+Duration gap_needed_by_client(const Signal& signal);
 
 }  // namespace roamtree::flow

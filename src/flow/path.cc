@@ -22,7 +22,7 @@ uint32_t stamp_of(Instant time) {
 // A packet may wait out the receiver's pause, a turn at each end, and a late wake-up. A turn is at
 // least twice the mean wait for it.
 Duration explained_by(const Signal& signal) {
-  return wanted_pace(signal) + 4 * signal.queue + signal.late;
+  return kLongestTurn + 4 * signal.queue + signal.late;
 }
 
 }  // namespace

@@ -21,7 +21,7 @@ namespace roamtree::net {
 
 struct LoopSettings {
   // Under load, turns begin at most this far apart, and timers may be as late. Zero never pauses.
-  Duration pace = 1ms;
+  Duration pace = 2ms;
   LinkSettings links;
 };
 

@@ -266,9 +266,17 @@ Transport::Peer& Transport::schedule(PeerId id, flow::Urgency urgency) {
   return peer;
 }
 
-Duration Transport::gap_to(const Peer& peer) const {
-  const Duration unanswered = peer.sent_at - std::min(peer.unanswered_since, peer.sent_at);
-  return flow::gap_between(wanted_gap_, peer.wanted_gap, unanswered - peer.path.round_trip());
+Duration Transport::gap_to(const Peer& peer) const { return std::max(gap_, peer.needed_gap); }
+
+void Transport::set_cluster_gap(Duration gap) {
+  cluster_gap_ = gap;
+  gap_ = address_.empty() ? std::max(gap, flow::gap_needed_by_client(meter_.signal())) : gap;
+  network_.set_pace(flow::turn_for(gap_));
+}
+
+Instant Transport::next_departure(PeerId peer) const {
+  const Peer* found = find(peer);
+  return found != nullptr ? found->sent_at + gap_to(*found) : Instant{};
 }
 
 void Transport::hurry_if_holding(size_t continuations) {
@@ -289,10 +297,7 @@ Instant Transport::flush() {
   finish_reply();
   const Instant now = clock_.now();
   flushed_at_ = now;
-  if (meter_.end_turn(now, network_.loop_times())) {
-    wanted_gap_ = flow::wanted_gap(meter_.signal());
-    network_.set_pace(flow::wanted_pace(meter_.signal()));
-  }
+  if (meter_.end_turn(now, network_.loop_times())) set_cluster_gap(cluster_gap_);
   Instant next_due = kNever;
   std::erase_if(scheduled_, [&](PeerId id) {
     Peer& peer = peer_for(id);
@@ -317,7 +322,6 @@ Instant Transport::flush() {
 
 void Transport::send(Peer& peer, Instant now) {
   if (const LinkId link = link_to(peer); link != kNoLink) {
-    network_.note_gap(link, peer.due_at - peer.sent_at);
     if (peer.path.has_news(meter_)) {
       peer.path.tell(meter_, now, *peer.packet.mutable_signal());
     }
@@ -469,7 +473,8 @@ std::optional<FeatureLevel> Transport::feature_level_of(PeerId server) const {
 void Transport::hear_signal(Peer& peer) {
   const std::optional<Duration> unexplained =
       peer.path.hear(incoming_.packet().signal(), meter_.signal(), *peer.packet_at);
-  peer.wanted_gap = flow::wanted_gap(peer.path.signal(*peer.packet_at));
+  if (peer.address.empty())
+    peer.needed_gap = flow::gap_needed_by_client(peer.path.signal(*peer.packet_at));
   // A client's word must not make a server seem slow.
   if (unexplained && !peer.address.empty()) meter_.note_unexplained_delay(*unexplained);
 }

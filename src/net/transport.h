@@ -207,6 +207,10 @@ class Transport {
   Duration round_trip_to(PeerId peer) const;
   // How far apart the packets for a peer are kept, if what is in them can wait.
   Duration gap_to(PeerId peer) const;
+  // The earliest time at which such a packet could leave. It may be in the past.
+  Instant next_departure(PeerId peer) const;
+  // Takes the gap that the directory states (flow/batching.h).
+  void set_cluster_gap(Duration gap);
   // When the first request left that was sent since the peer's last packet; or kNever.
   Instant unanswered_since(PeerId peer) const;
 
@@ -226,7 +230,8 @@ class Transport {
     // When its packet must leave; kNever while there is nothing to send.
     Instant due_at = kNever;
     Instant unanswered_since = kNever;
-    Duration wanted_gap{};
+    // Zero unless it is a client that is short of cores.
+    Duration needed_gap{};
     pb::Packet packet;
     // Further fields of `packet`, already encoded. Joined encodings parse as one message.
     std::string encoded;
@@ -290,7 +295,9 @@ class Transport {
   Instant may_warn_of_level_at_{};
   pb::Lineage lineage_;
   bool leaving_ = false;
-  Duration wanted_gap_{};
+  // What the planner has published, and what this process keeps to on all its links.
+  Duration cluster_gap_{};
+  Duration gap_{};
   std::optional<int64_t> groups_offset_ms_;
   Duration nearest_{};
   Duration farthest_majority_{};

@@ -137,32 +137,42 @@ class Batching : public TransportTest {
     return due == kNever ? 0ns : due - clock.now();
   }
 
-  static constexpr flow::Signal kShortOfPackets{.busy = 0.5F, .overhead = 0.25F};
+  static constexpr Duration kGap = 4ms;
 };
 
-TEST_F(Batching, WaitsOnlyAsFarAsPacketsAreWhatThePeerIsShortOf) {
+TEST_F(Batching, WaitsOnlyForTheClustersGapHoweverBusyThePeerIs) {
   EXPECT_EQ(post(kBatched), 0ns);
-  hear({.busy = 0.9F, .overhead = 0});
+  hear({.busy = 0.9F, .overhead = 0.5F, .network = 2ms});
   EXPECT_EQ(post(kBatched), 0ns);
-  hear(kShortOfPackets);
-  EXPECT_EQ(post(kBatched), flow::wanted_gap(kShortOfPackets));
-  EXPECT_GT(flow::wanted_gap(kShortOfPackets), 1ms);
-}
-
-TEST_F(Batching, WaitsForAPeerWhoseMachineIsShortOfTime) {
-  post(kAtOnce);
-  hear({.network = 2ms});
-  EXPECT_GE(post(kBatched), 2ms);
+  transport.set_cluster_gap(kGap);
+  EXPECT_EQ(post(kBatched), kGap);
+  EXPECT_EQ(transport.next_departure(server), clock.now() + kGap);
 }
 
 TEST_F(Batching, WhatCanWaitLeavesWithWhatCannotOrAfterAQuietGap) {
+  transport.set_cluster_gap(kGap);
   post(kAtOnce);
-  hear(kShortOfPackets);
-  EXPECT_GT(post(kPiggybacked), flow::wanted_gap(kShortOfPackets));
+  EXPECT_GT(post(kPiggybacked), kGap);
   EXPECT_EQ(post(kAtOnce), 0ns);
   EXPECT_EQ(network.last_sent.continuations_size(), 2);
-  clock.elapsed += flow::wanted_gap(kShortOfPackets);
+  clock.elapsed += kGap;
   EXPECT_EQ(post(kBatched), 0ns);
+}
+
+TEST_F(Batching, OnlyAClientStretchesItsGapWhenItIsWokenLate) {
+  Transport client(network, clock, PeerId{1});
+  client.introduce("b:1");
+  client.set_cluster_gap(kGap);
+  transport.set_cluster_gap(kGap);
+  for (int turn = 0; turn < 100; turn++) {
+    clock.elapsed += 10ms;
+    network.times.note_wake_up(kGap);
+    client.flush();
+    transport.flush();
+  }
+  EXPECT_GT(client.gap_to(server), kGap * 3 / 2);
+  EXPECT_EQ(transport.gap_to(server), kGap);
+  EXPECT_EQ(network.pace, flow::turn_for(kGap));
 }
 
 // Otherwise the wait itself would have requests refused, and their refusals would wait in turn.
@@ -171,10 +181,7 @@ TEST_F(TransportTest, APacketIsNotLeftToFillOnceItHasReachedABound) {
        {TransportSettings{.max_pending_bytes = 1}, TransportSettings{.max_backlog_bytes = 1}}) {
     Transport bounded(network, clock, server_id("a:1"), "a:1", settings);
     bounded.introduce("b:1");
-    pb::Packet packet;
-    packet.set_sender(raw(server));
-    flow::Signal{.network = 2ms}.state(*packet.mutable_signal());
-    bounded.open(bounded.connect(server), packet.SerializeAsString());
+    bounded.set_cluster_gap(4ms);
     for (int turn = 0; turn < 2; turn++) {
       bounded.reply_to(server, flow::Urgency::kBatched).set_call(1);
       EXPECT_EQ(bounded.flush(), kNever);
@@ -183,16 +190,9 @@ TEST_F(TransportTest, APacketIsNotLeftToFillOnceItHasReachedABound) {
   }
 }
 
-TEST_F(Batching, APeerThatFallsSilentGetsEverFewerPackets) {
-  for (; clock.elapsed < 20ms; clock.elapsed += 100us) post(kBatched);
-  EXPECT_LE(network.sent.size(), 10);
-  hear({});
-  EXPECT_EQ(post(kBatched), 0ns);
-}
-
 TEST_F(Batching, NothingWaitsOnceAllOfAClientsCallsAreHeld) {
   post(kAtOnce);
-  hear(kShortOfPackets);
+  transport.set_cluster_gap(kGap);
   post(kBatched);
   transport.hurry_if_holding(2);
   EXPECT_NE(transport.flush(), kNever);
@@ -410,18 +410,6 @@ TEST_F(TransportTest, KeepsOnlyTheDirectoryQueryOfAnotherClustersPacket) {
   EXPECT_THAT(kept->replication(), IsEmpty());
   EXPECT_FALSE(transport.has_continuations());
   transport.for_each_reply([](pb::Reply&) { ADD_FAILURE() << "A reply was kept."; });
-}
-
-TEST_F(TransportTest, SetsThePaceOfALoopThatIsWokenLate) {
-  transport.flush();
-  EXPECT_EQ(network.pace, 0ns);
-  for (int turn = 0; turn < 100; turn++) {
-    clock.elapsed += 10ms;
-    network.times.note_wake_up(1ms);
-    transport.flush();
-  }
-  EXPECT_GT(network.pace, 0ns);
-  EXPECT_EQ(network.pace, flow::wanted_pace(transport.meter().signal()));
 }
 
 TEST_F(TransportTest, OneWildClockDoesNotMoveTheMedian) {

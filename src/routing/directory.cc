@@ -23,6 +23,7 @@ void move_to_front(std::vector<PeerId>& members, PeerId server) {
 bool Directory::update(pb::Directory directory) {
   if (directory.version() <= directory_.version()) return false;
   directory_ = std::move(directory);
+  transport_.set_cluster_gap(gap());
 
   servers_.clear();
   for (const pb::Directory::Server& server : directory_.servers()) {
