@@ -54,7 +54,8 @@ void NodeCache::end_turn(Instant now) {
 // Until the cache is full, each node takes memory that was never touched. On a virtual machine a
 // huge page of that can take 8 ms to arrive, which is better spent on a disk's thread.
 bool NodeCache::may_read_at_once() {
-  const bool is_full = clean_bytes_ >= max_clean_bytes_ - max_clean_bytes_ / 16;
+  const bool is_full =
+      clean_bytes_ + stored_nodes_ * kFingerprintBytes >= max_clean_bytes_ - max_clean_bytes_ / 16;
   return is_full && !kMaxReadsPerTurn.is_reached_by(reads_this_turn_++);
 }
 
