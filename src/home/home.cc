@@ -50,9 +50,9 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
                    settings.tidy_interval),
       timekeeper_(settings, leadership_, clock_, transport_) {}
 
-void Home::take(pb::Continuation& continuation, uint64_t witnessed_flush) {
+void Home::take(pb::Continuation& continuation, const Arrival& arrival) {
   continuation.clear_pins_seen();
-  if (answer_on_arrival(continuation, witnessed_flush)) return;
+  if (answer_on_arrival(continuation, arrival)) return;
   if (may_lose_unlogged(continuation) && id() != kTopGroup) losers_.note_arrival(continuation);
   if (walk::travels(continuation.write().kind())) {
     leadership_.refresh_clocks(clock_.now());
@@ -62,20 +62,22 @@ void Home::take(pb::Continuation& continuation, uint64_t witnessed_flush) {
   unconfirmed_.add(continuation, leadership_.take_read_ticket());
 }
 
-bool Home::answer_on_arrival(pb::Continuation& read, uint64_t witnessed_flush) {
+bool Home::answer_on_arrival(pb::Continuation& read, const Arrival& arrival) {
   const PeerId sender = walk::last_hop(read);
   if (sender == kNobody || !walk::may_be_answered_on_arrival(read) || !needs_confirmation(read))
     return false;
   if (!read.has_check() && mover_.is_held(walk::position_of(read))) return false;
-  std::string* const replies = provisional_.begin(sender, witnessed_flush);
+  std::string* const replies = provisional_.begin(sender, arrival.witnessed_flush);
   if (replies == nullptr) return false;
   const flow::Timing timing(transport_.meter(), work_of(read),
                             std::max(read.check().items_size(), 1));
+  note_work(read.has_check() ? Work::kCheckAtHome : Work::kAtHome);
   responder_.divert_next_answer(replies);
   // The answer to a check may vouch for any of the group's holds.
   const uint64_t expiry_ms =
       read.has_check() ? leadership_.group().earliest_expiry_ms() : tree::kNoExpiry;
-  const bool is_done = provisional_.may_rest_on(expiry_ms, read.age_ms()) && run(read);
+  const bool is_done =
+      provisional_.may_rest_on(expiry_ms, read.age_ms()) && run(read, arrival.at, arrival.located);
   responder_.divert_next_answer(nullptr);
   provisional_.end();
   return is_done;
@@ -115,12 +117,13 @@ void Home::serve(pb::Continuation& continuation) {
   }
 }
 
-bool Home::run(pb::Continuation& continuation) {
+bool Home::run(pb::Continuation& continuation, Instant now, const Located& located) {
   if (!leadership_.group().has_begun() || is_below_oldest_level()) return false;
-  const Instant now = clock_.now();
   leadership_.refresh_clocks(now);
   const group::OwnedBranch* owned =
-      leadership_.group().owned_branches().find(walk::position_of(continuation));
+      located.owned != nullptr
+          ? located.owned
+          : leadership_.group().owned_branches().find(walk::position_of(continuation));
   // What the top branch says is only a hint, so its home needs no lease.
   if (leadership_.group().id() == kTopGroup) {
     if (reject_if_given_up(continuation)) return true;
@@ -147,14 +150,15 @@ bool Home::run(pb::Continuation& continuation) {
 
   switch (continuation.operation_case()) {
     case pb::Continuation::kWrite:
-      if (may_lose_unlogged(continuation) && losers_.answer(continuation, *owned)) return true;
+      if (may_lose_unlogged(continuation) && losers_.answer(continuation, *owned, located.place))
+        return true;
       if (provisional_.has_begun()) return false;
       return atomic_writes_.write(continuation, *owned, now);
     case pb::Continuation::kOutcomeQuery:
       atomic_writes_.tell_outcome(continuation, *owned);
       return true;
     case pb::Continuation::kScan:
-      return reader_.scan(continuation, *owned, now);
+      return reader_.scan(continuation, *owned, located.place, now);
     case pb::Continuation::kCount:
       return reader_.count(continuation, *owned);
     case pb::Continuation::kFetch:
@@ -168,7 +172,7 @@ bool Home::run(pb::Continuation& continuation) {
     case pb::Continuation::OPERATION_NOT_SET:
       break;
   }
-  return reader_.look_up(continuation, *owned, now);
+  return reader_.look_up(continuation, *owned, located.place, now);
 }
 
 // Refuses the continuation, and returns true, if it or this server knows of a rescue that this copy

@@ -18,6 +18,7 @@
 #include "home/atomic/atomic_writes.h"
 #include "home/expirer.h"
 #include "home/leadership.h"
+#include "home/lookahead.h"
 #include "home/losers.h"
 #include "home/maintenance.h"
 #include "home/mirror_service.h"
@@ -31,6 +32,15 @@
 #include "home/writer.h"
 
 namespace roamtree::home {
+
+// What is known of a continuation as it reaches its home.
+struct Arrival {
+  // When its packet came.
+  Instant at;
+  // As in ProvisionalAnswers::begin.
+  uint64_t witnessed_flush = 0;
+  Located located;
+};
 
 class Home {
  public:
@@ -58,9 +68,8 @@ class Home {
        const ServerParts& server);
 
   bool still_leads() const { return leadership_.is_held(); }
-  // Runs the continuation, or moves it into a wait queue. `witnessed_flush` is as in
-  // ProvisionalAnswers::begin.
-  void take(pb::Continuation& continuation, uint64_t witnessed_flush);
+  // Runs the continuation, or moves it into a wait queue.
+  void take(pb::Continuation& continuation, const Arrival& arrival);
   void receive(PeerId from, pb::MoveMessage& message);
   void applied(replica::LogIndex index, replica::Term term, group::ApplyResult& apply_result);
   // Does whatever is due, and returns when it should next be called.
@@ -90,13 +99,14 @@ class Home {
   bool is_below_oldest_level() const { return leadership_.group().level() < kOldestFeatureLevel; }
   bool needs_confirmation(const pb::Continuation& continuation) const;
   // Returns false if the read, or the rest of it, must wait for a majority instead.
-  bool answer_on_arrival(pb::Continuation& read, uint64_t witnessed_flush);
+  bool answer_on_arrival(pb::Continuation& read, const Arrival& arrival);
   // Goes on with a continuation that has been confirmed, or needs no confirmation.
   void serve(pb::Continuation& continuation);
   Instant serve_confirmed();
   void serve_timed(pb::Continuation& continuation);
   // Returns false if the continuation must wait.
-  bool run(pb::Continuation& continuation);
+  bool run(pb::Continuation& continuation) { return run(continuation, clock_.now(), {}); }
+  bool run(pb::Continuation& continuation, Instant now, const Located& located);
   bool reject_if_given_up(const pb::Continuation& continuation);
   bool reject_if_transport_full(const pb::Continuation& read);
   void back_up(pb::Continuation& continuation, Instant now);

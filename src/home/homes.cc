@@ -151,7 +151,7 @@ bool Homes::take(pb::Continuation& continuation) {
       recorder_.note_arrival(continuation);
       load_meter_.note(continuation);
     }
-    home->take(continuation, witnessed_flush(walk::last_hop(continuation), group));
+    home->take(continuation, describe_arrival(continuation));
   } else if (awaits_leader(group)) {
     // All attempts come here if the caller is this server, or under the ship policy, so the caller
     // cannot try another member itself.
@@ -173,8 +173,14 @@ bool Homes::take(pb::Continuation& continuation) {
   return true;
 }
 
+Arrival Homes::describe_arrival(const pb::Continuation& continuation) {
+  if (arriving_ == nullptr) return {.at = clock_.now()};
+  return {arrived_at_, witnessed_flush(walk::last_hop(continuation), GroupId{continuation.group()}),
+          lookahead_.find(continuation)};
+}
+
 uint64_t Homes::witnessed_flush(PeerId sender, GroupId group) const {
-  if (arriving_ == nullptr || PeerId{arriving_->sender()} != sender) return 0;
+  if (PeerId{arriving_->sender()} != sender) return 0;
   const pb::Witnessed& witnessed = arriving_->witnessed();
   const bool is_named = witnessed.groups_size() <= walk::kMostGroupsWitnessed &&
                         std::ranges::count(witnessed.groups(), raw(group)) != 0;
@@ -210,7 +216,7 @@ Home* Homes::update_home(replica::Replica& replica) {
   GroupStateMachine& machine = GroupStateMachine::of(replica);
   if (machine.home() != nullptr && !machine.home()->still_leads()) {
     // The continuations that waited did not come in the packet that is arriving.
-    arriving_ = nullptr;
+    end_packet();
     std::vector<pb::Continuation> waiting = machine.take_home()->step_down();
     for (pb::Continuation& continuation : waiting) walker_.walk(continuation);
   }

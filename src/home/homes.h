@@ -20,8 +20,15 @@ class Homes final : private walk::LocalHomes {
         replica::Host& replicas, const pb::PlannerAdvice& planner_advice);
 
   walk::Walker& walker() { return walker_; }
-  // The packet whose continuations are arriving, or null once they all have.
-  void set_arriving(const pb::Packet* packet) { arriving_ = packet; }
+  // Call these before and after a packet's continuations arrive.
+  void begin_packet(const pb::Packet& packet, Instant now) {
+    arriving_ = &packet;
+    arrived_at_ = now;
+  }
+  void end_packet() {
+    arriving_ = nullptr;
+    lookahead_.forget();
+  }
   void receive(PeerId from, pb::MoveMessage& message);
   // Ignores all but the questions and answers of history checks (home/move/history_check.h).
   void receive(PeerId from, const pb::ControlMessage& message);
@@ -40,6 +47,7 @@ class Homes final : private walk::LocalHomes {
   PeerId leader_of(GroupId group) override;
   void explain_refusal(const pb::Continuation& continuation, pb::Reply& reply) override;
   uint64_t term_digest(GroupId group) override;
+  Arrival describe_arrival(const pb::Continuation& continuation);
   uint64_t witnessed_flush(PeerId sender, GroupId group) const;
   bool awaits_leader(GroupId group) const;
   pb::HistoryAnswer answer(const pb::HistoryQuestion& question);
@@ -75,6 +83,8 @@ class Homes final : private walk::LocalHomes {
   WaitQueue election_queue_{settings_, wait_budget_, clock_, responder_, outages_};
 
   const pb::Packet* arriving_ = nullptr;
+  Instant arrived_at_{};
+  Lookahead lookahead_{transport_, replicas_};
   // Whether a continuation has been taken since this turn began.
   bool taken_ = false;
   Instant tell_time_at_{};

@@ -13,7 +13,8 @@ void Losers::note_arrival(pb::Continuation& write) const {
 }
 
 std::optional<Losers::Loss> Losers::judge(const pb::Continuation& write,
-                                          const group::OwnedBranch& owned) const {
+                                          const group::OwnedBranch& owned,
+                                          tree::Place place) const {
   const std::string_view key = write.key();
   if (!walk::can_lose_unlogged(write.write())) return std::nullopt;
   const group::Intents& intents = leadership_.group().intents();
@@ -21,9 +22,9 @@ std::optional<Losers::Loss> Losers::judge(const pb::Continuation& write,
       !planted(Bug::kLosePastIntents)) {
     return std::nullopt;
   }
-  const tree::Node* leaf = tree::descend(leadership_.nodes(), owned.branch, Position{key});
-  if (leaf == nullptr) return std::nullopt;
-  const std::optional<tree::Row> row = leaf->find(key);
+  if (place.leaf == nullptr) place = tree::locate(leadership_.nodes(), owned.branch, key);
+  if (place.leaf == nullptr) return std::nullopt;
+  const std::optional<tree::Row> row = place.leaf->row_at(place.index, key);
   if (group::condition_holds(group::LoggedWrite::of(key, write.write()), row)) return std::nullopt;
   const bool may_have_ended =
       row && row->expiry != tree::kNoExpiry &&
@@ -32,8 +33,8 @@ std::optional<Losers::Loss> Losers::judge(const pb::Continuation& write,
   return Loss{row};
 }
 
-bool Losers::answer(pb::Continuation& write, const group::OwnedBranch& owned) {
-  const std::optional<Loss> loss = judge(write, owned);
+bool Losers::answer(pb::Continuation& write, const group::OwnedBranch& owned, tree::Place place) {
+  const std::optional<Loss> loss = judge(write, owned, place);
   if (!loss) {
     if (!provisional_.has_begun())
       RT_REACHED("home: a write that would have lost on arrival was logged after all");

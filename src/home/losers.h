@@ -29,6 +29,7 @@
 #include "home/leadership.h"
 #include "home/provisional_answers.h"
 #include "home/responder.h"
+#include "tree/locate.h"
 
 namespace roamtree::home {
 
@@ -54,10 +55,11 @@ class Losers {
   // Call this when a marked write arrives. It takes the mark off, unless the write would lose now.
   void note_arrival(pb::Continuation& write) const;
   // Empty unless the write would surely lose, if it were applied now. `owned` holds its key.
-  std::optional<Loss> judge(const pb::Continuation& write, const group::OwnedBranch& owned) const;
+  std::optional<Loss> judge(const pb::Continuation& write, const group::OwnedBranch& owned,
+                            tree::Place place = {}) const;
   // Call this for a marked write when a lookup of its key could be answered. Answers it if it
   // loses, and may be told so yet. Otherwise returns false, and takes its mark off if it may win.
-  bool answer(pb::Continuation& write, const group::OwnedBranch& owned);
+  bool answer(pb::Continuation& write, const group::OwnedBranch& owned, tree::Place place);
 
  private:
   const Leadership& leadership_;

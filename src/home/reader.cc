@@ -25,9 +25,14 @@ const Bound kLeavesPerCount{"leaves in a count", 4096, /*least=*/1};
 
 }  // namespace
 
-bool Reader::look_up(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now) {
-  const tree::Node* leaf = descend(continuation, owned);
-  if (leaf == nullptr || waits_for_time(continuation, *leaf)) return false;
+bool Reader::look_up(pb::Continuation& continuation, const group::OwnedBranch& owned,
+                     tree::Place place, Instant now) {
+  const tree::Node* leaf = place.leaf != nullptr ? place.leaf : descend(continuation, owned);
+  if (leaf == nullptr) return false;
+  const std::string_view key = continuation.key();
+  const std::optional<tree::Row> row =
+      place.leaf != nullptr ? leaf->row_at(place.index, key) : leaf->find(key);
+  if (row && waits_for_time(continuation, *leaf, row->expiry)) return false;
   if (const group::Intents& intents = leadership_.group().intents();
       intents.has_pins() &&
       awaits_intents(continuation, continuation.key(), successor_of(continuation.key()), intents)) {
@@ -35,7 +40,7 @@ bool Reader::look_up(pb::Continuation& continuation, const group::OwnedBranch& o
   }
   counters_.lookups++;
   pb::Reply& reply = responder_.answer(leadership_, continuation, owned);
-  walk::look_up(*leaf, continuation.key(), reply);
+  walk::answer_lookup(row, reply);
   if (reply.expiry_ms() != tree::kNoExpiry) {
     leadership_.clocks().tell_rows_time(reply);
   }
@@ -88,8 +93,10 @@ bool Reader::tell_used_dates(pb::Continuation& continuation, const group::OwnedB
   return true;
 }
 
-bool Reader::scan(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now) {
-  const tree::Node* leaf = if_readable(continuation, descend(continuation, owned));
+bool Reader::scan(pb::Continuation& continuation, const group::OwnedBranch& owned,
+                  tree::Place place, Instant now) {
+  const tree::Node* leaf =
+      if_readable(continuation, place.leaf != nullptr ? place.leaf : descend(continuation, owned));
   if (leaf == nullptr) {
     read_ahead(continuation, owned);
     return false;
@@ -100,7 +107,8 @@ bool Reader::scan(pb::Continuation& continuation, const group::OwnedBranch& owne
 
   walk::ChunkWriter sweep(continuation, *reply.mutable_chunk());
   for (; leaf != nullptr; leaf = next_leaf(continuation, owned, *leaf)) {
-    if (!sweep.cross(*leaf)) return true;
+    if (!sweep.cross(*leaf, leaf == place.leaf ? std::optional(place.index) : std::nullopt))
+      return true;
     if (continuation.scan().sent_bytes() >= scan_window_bytes_) {
       RT_REACHED("bound: a scan's window");
       return true;
@@ -211,11 +219,10 @@ const tree::Node* Reader::if_readable(pb::Continuation& continuation, const tree
   return must_wait ? nullptr : node;
 }
 
-bool Reader::waits_for_time(const pb::Continuation& lookup, const tree::Node& leaf) {
-  if (!provisional_.has_begun()) return expirer_.delays_lookup(leaf, lookup.key());
-  if (leaf.summary().earliest_expiry == tree::kNoExpiry) return false;
-  const std::optional<tree::Row> row = leaf.find(lookup.key());
-  return row && !provisional_.may_rest_on(row->expiry, lookup.age_ms());
+bool Reader::waits_for_time(const pb::Continuation& lookup, const tree::Node& leaf,
+                            uint64_t expiry_ms) {
+  return provisional_.has_begun() ? !provisional_.may_rest_on(expiry_ms, lookup.age_ms())
+                                  : expirer_.delays_lookup(leaf, lookup.key());
 }
 
 void Reader::read_ahead(const pb::Continuation& continuation, const group::OwnedBranch& owned) {

@@ -11,6 +11,7 @@
 #include "home/mirror_service.h"
 #include "home/provisional_answers.h"
 #include "home/responder.h"
+#include "tree/locate.h"
 #include "walk/walker.h"
 
 namespace roamtree::home {
@@ -31,13 +32,16 @@ class Reader {
         self_(self),
         scan_window_bytes_(scan_window_bytes) {}
 
-  bool look_up(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
+  // `place` is that of the key, if it is known.
+  bool look_up(pb::Continuation& continuation, const group::OwnedBranch& owned, tree::Place place,
+               Instant now);
   bool fetch(pb::Continuation& continuation, const group::OwnedBranch& owned);
   bool inspect(pb::Continuation& continuation, const group::OwnedBranch& owned);
   bool tell_used_dates(pb::Continuation& continuation, const group::OwnedBranch& owned);
   // If a scan has sent some rows and must then wait, this also returns false, with its cursor moved
   // on.
-  bool scan(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
+  bool scan(pb::Continuation& continuation, const group::OwnedBranch& owned, tree::Place place,
+            Instant now);
   bool count(pb::Continuation& continuation, const group::OwnedBranch& owned);
   // At the top branch's home: sends the continuation on to the group that owns its key.
   bool route(pb::Continuation& continuation, const group::OwnedBranch& top);
@@ -48,7 +52,7 @@ class Reader {
   const tree::Node* next_leaf(pb::Continuation& continuation, const group::OwnedBranch& owned,
                               const tree::Node& leaf);
   const tree::Node* if_readable(pb::Continuation& continuation, const tree::Node* node);
-  bool waits_for_time(const pb::Continuation& lookup, const tree::Node& leaf);
+  bool waits_for_time(const pb::Continuation& lookup, const tree::Node& leaf, uint64_t expiry_ms);
   void read_ahead(const pb::Continuation& continuation, const group::OwnedBranch& owned);
 
   const Leadership& leadership_;

@@ -11,6 +11,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -27,6 +28,14 @@ inline constexpr int kMaxContinuationsPerPacket = 16'384;
 using TakeReply = absl::FunctionRef<void(pb::Reply&)>;
 // Sees a reply before it is parsed. If it returns true, the reply needs no parsing.
 using PassReply = absl::FunctionRef<bool(EncodedReply&)>;
+
+// What a continuation that has yet to be decoded seems to be about.
+struct Upcoming {
+  GroupId group{};
+  std::string_view key;
+  // A scan's limit, or else one.
+  size_t rows = 1;
+};
 
 class PacketParser {
  public:
@@ -49,6 +58,9 @@ class PacketParser {
   // The same for replies that are encoded as in a packet, but were kept apart from any.
   bool for_each_reply_in(std::string_view replies, TakeReply take,
                          std::optional<PassReply> pass = {});
+  // During `for_each_continuation`: describes the one that is being taken and those after it, as
+  // far as there is room. Returns how many.
+  size_t peek_continuations(std::span<Upcoming> upcoming) const;
 
  private:
   struct Messages {
@@ -63,6 +75,8 @@ class PacketParser {
   // The bytes from the first continuation to the last, and the same for replies.
   std::string_view continuations_;
   std::string_view replies_;
+  // From the continuation that is being taken to the last.
+  std::string_view untaken_;
 };
 
 }  // namespace roamtree::net

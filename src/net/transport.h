@@ -169,6 +169,9 @@ class Transport {
                          std::optional<PassReply> pass = {}) {
     return incoming_.for_each_reply_in(replies, take, pass);
   }
+  size_t peek_continuations(std::span<Upcoming> upcoming) const {
+    return incoming_.peek_continuations(upcoming);
+  }
   bool has_continuations() const { return incoming_.has_continuations(); }
   // Messages that were waiting for this link are lost with it. Returns the server that this leaves
   // with no link, or kNobody.

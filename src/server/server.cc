@@ -117,7 +117,7 @@ void Server::receive(LinkId from, std::string_view bytes) {
       RT_REACHED_IF("bound: a caller's unread replies", transport_.is_backlogged(sender));
   const uint32_t owner = hash_of_owner(network_.owner_of(from));
   size_t operations = 0;
-  homes_.set_arriving(packet);
+  homes_.begin_packet(*packet, working.began());
   transport_.for_each_continuation([&](pb::Continuation& continuation) {
     if (continuation.owner() == 0) continuation.set_owner(owner);
     if (continuation.owner() != 0) {
@@ -127,7 +127,7 @@ void Server::receive(LinkId from, std::string_view bytes) {
     operations++;
   });
   control_plane_.callers().note_operations(from, sender, operations);
-  homes_.set_arriving(nullptr);
+  homes_.end_packet();
 }
 
 void Server::take_witnessed_replies() {

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/work.h"
+#include "tree/search.h"
 
 namespace roamtree::tree {
 namespace {
@@ -20,15 +21,6 @@ bool read_child(std::string_view value, Summary& summary) {
   if (value.size() < sizeof(NodeId) || load<NodeId>(value.data()) == kNoNode) return false;
   value.remove_prefix(sizeof(NodeId));
   return take_varint(value, summary.nodes) && take_varint(value, summary.pages) && value.empty();
-}
-
-// Suffixes are short, or differ early, so a call to memcmp would cost more than its work.
-int compare(std::string_view a, std::string_view b) {
-  const size_t shared = shared_prefix_size(a, b);
-  const auto next = [shared](std::string_view key) {
-    return shared < key.size() ? static_cast<uint8_t>(key[shared]) : -1;
-  };
-  return next(a) - next(b);
 }
 
 }  // namespace
@@ -58,24 +50,12 @@ bool Node::key_is(size_t index, std::string_view key) const {
 }
 
 size_t Node::rank(std::string_view key, bool inclusive) const {
-  if (!key.starts_with(prefix())) return key < prefix() ? 0 : count();
-  key.remove_prefix(prefix().size());
-  size_t begin = 0;
-  size_t end = count();
-  while (begin < end) {
-    const size_t middle = (begin + end) / 2;
-    // In a cold node each step would wait for memory in turn, so ask for the next one's too.
-    __builtin_prefetch(entries() + offset((begin + middle) / 2));
-    __builtin_prefetch(entries() + offset((middle + 1 + end) / 2));
-    const int order = compare(entry_at(middle).suffix, key);
-    if (order == 0) return inclusive ? middle + 1 : middle;
-    if (order < 0) {
-      begin = middle + 1;
-    } else {
-      end = middle;
-    }
+  Search search(*this, key, inclusive);
+  while (!search.is_done()) {
+    search.prefetch_either_next();
+    search.step();
   }
-  return begin;
+  return search.rank();
 }
 
 std::optional<size_t> Node::floor(Position at) const {

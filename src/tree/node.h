@@ -119,8 +119,14 @@ class Node {
 
   // Prefetches into the processor's cache as much as a typical node's header and offsets take,
   // without reading the node.
-  void prefetch() const {
-    for (size_t at = 0; at < kFrontBytes; at += kCacheLineBytes) __builtin_prefetch(data() + at);
+  [[gnu::always_inline]] void prefetch() const {
+    prefetch({reinterpret_cast<const char*>(this), kFrontBytes});
+  }
+  // The same for up to `most` entries from `begin` on. The processor follows a longer run by
+  // itself.
+  [[gnu::always_inline]] void prefetch_entries(size_t begin, size_t most) const {
+    prefetch(raw_entries(begin, begin + std::min(most, count() - begin))
+                 .substr(0, kMostPrefetchedBytes));
   }
 
   // Entries, by index. Each key is the node's prefix followed by the entry's suffix.
@@ -135,7 +141,19 @@ class Node {
     std::string_view value;
     uint64_t expiry = kNoExpiry;
   };
-  Entry entry_at(size_t index) const;
+  // For a loop over many entries, which then need not read the header again for each.
+  struct Entries {
+    const char* offsets = nullptr;
+    const char* first = nullptr;
+    size_t prefix_size = 0;
+
+    const char* start_of(size_t index) const {
+      return first + load<uint16_t>(offsets + index * kOffsetBytes);
+    }
+    Entry operator[](size_t index) const;
+  };
+  Entries all_entries() const { return {offsets(), entries(), prefix().size()}; }
+  [[gnu::always_inline]] Entry entry_at(size_t index) const { return all_entries()[index]; }
   std::string key_at(size_t index) const;
   bool key_is(size_t index, std::string_view key) const;
   std::string_view value_at(size_t index) const { return entry_at(index).value; }
@@ -181,6 +199,12 @@ class Node {
   static constexpr size_t kChecksumBytes = 8;
   static constexpr size_t kCacheLineBytes = 64;
   static constexpr size_t kFrontBytes = 6 * kCacheLineBytes;
+  static constexpr size_t kMostPrefetchedBytes = 12 * kCacheLineBytes;
+
+  [[gnu::always_inline]] static void prefetch(std::string_view bytes) {
+    for (size_t at = 0; at < bytes.size(); at += kCacheLineBytes) __builtin_prefetch(&bytes[at]);
+    __builtin_prefetch(bytes.end());
+  }
 
   Node(size_t size, size_t capacity) : size_(size), capacity_(capacity) {}
   // Allocates a node of `size` bytes, which the caller must fill before sharing the node.
@@ -250,13 +274,13 @@ class NodeRef {
   const Node* node_ = nullptr;
 };
 
-[[gnu::always_inline]] inline Node::Entry Node::entry_at(size_t index) const {
-  const char* at = entries() + offset(index);
+[[gnu::always_inline]] inline Node::Entry Node::Entries::operator[](size_t index) const {
+  const char* at = start_of(index);
   const uint64_t tag = read_sound_varint(at);
-  Entry entry{.suffix = {at, (tag >> 1) - prefix().size()}};
+  Entry entry{.suffix = {at, (tag >> 1) - prefix_size}};
   at += entry.suffix.size();
   if ((tag & 1) != 0) entry.expiry = read_sound_varint(at);
-  entry.value = {at, entries() + offset(index + 1)};
+  entry.value = {at, start_of(index + 1)};
   return entry;
 }
 

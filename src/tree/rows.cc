@@ -12,9 +12,14 @@ constexpr size_t kMaxSizesBytes = 3 + 3 + 3;
 // All that comes before a row's key. `row.suffix` is the part that follows the `shared` bytes.
 [[gnu::always_inline]] inline char* put_sizes(char* to, size_t shared, const Node::Entry& row) {
   const bool expires = row.expiry != kNoExpiry;
-  to = put_varint(to, shared);
-  to = put_varint(to, row.suffix.size() << 1 | (expires ? 1 : 0));
-  to = put_varint(to, row.value.size());
+  const size_t tag = row.suffix.size() << 1 | (expires ? 1 : 0);
+  if ((shared | tag | row.value.size()) < 0x80) [[likely]] {
+    *to++ = static_cast<char>(shared);
+    *to++ = static_cast<char>(tag);
+    *to++ = static_cast<char>(row.value.size());
+  } else {
+    to = put_varint(put_varint(put_varint(to, shared), tag), row.value.size());
+  }
   return expires ? put_varint(to, row.expiry) : to;
 }
 
@@ -26,7 +31,9 @@ char* put_row(char* to, size_t shared, const Node::Entry& row) {
 // because a call to memcpy would cost more than the copying. This one may write as far beyond the
 // end as it reads.
 char* put_node_bytes(char* to, std::string_view bytes) {
-  if (bytes.size() > Node::kSlackBytes) return put_bytes(to, bytes);
+  if (bytes.size() > Node::kSlackBytes) [[unlikely]] {
+    return put_bytes(to, bytes);
+  }
   std::memcpy(to, bytes.data(), Node::kSlackBytes);
   return to + bytes.size();
 }
@@ -35,6 +42,22 @@ size_t shared_in_node(std::string_view a, std::string_view b) {
   const uint64_t difference = load<uint64_t>(a.data()) ^ load<uint64_t>(b.data());
   if (difference == 0) return shared_prefix_size(a, b);
   return std::min({a.size(), b.size(), static_cast<size_t>(std::countr_zero(difference)) / 8});
+}
+
+// Writes the entries that follow `start`, in whichever direction leads to `last`.
+char* put_following_rows(char* to, Node::Entries entries, size_t start, size_t last) {
+  const size_t step = last < start ? SIZE_MAX : 1;
+  std::string_view previous = entries[start].suffix;
+  for (size_t index = start; index != last;) {
+    index += step;
+    Node::Entry entry = entries[index];
+    const size_t shared = shared_in_node(previous, entry.suffix);
+    previous = entry.suffix;
+    entry.suffix.remove_prefix(shared);
+    to = put_sizes(to, entries.prefix_size + shared, entry);
+    to = put_node_bytes(put_node_bytes(to, entry.suffix), entry.value);
+  }
+  return to;
 }
 
 // Returns where to write up to `bytes` more. `trim` gives back what was not used.
@@ -58,34 +81,27 @@ void RowWriter::add(const Row& row) {
   ++count_;
 }
 
-bool RowWriter::add_leaf(const Node& leaf, std::string_view low, std::string_view high,
-                         Direction direction, size_t limit) {
-  const size_t begin = leaf.lower_bound(low);
+bool RowWriter::add_leaf(const Node& leaf, size_t begin, std::string_view high, Direction direction,
+                         size_t limit) {
   const size_t end = high == leaf.high() ? leaf.count() : std::max(begin, leaf.count_below(high));
   const size_t count = std::min(end - begin, limit);
   if (count == 0) return begin == end;
   const bool forwards = direction == Direction::kForwards;
-  const size_t first = forwards ? begin : end - count;
+  const size_t lowest = forwards ? begin : end - count;
+  const size_t start = forwards ? begin : end - 1;
+  const size_t last = forwards ? begin + count - 1 : lowest;
 
   // The first row spells out what it does not share of the leaf's prefix. The rest share all of it.
   const std::string_view prefix = leaf.prefix();
   const size_t known = shared_prefix_size(last_key(), prefix);
-  Node::Entry previous = leaf.entry_at(forwards ? begin : end - 1);
+  const Node::Entry entry = leaf.entry_at(start);
   remember(known, prefix.substr(known));
-  remember(prefix.size(), previous.suffix);
-  char* to = extend(out_, prefix.size() + leaf.entry_bytes(first, first + count) +
+  remember(prefix.size(), entry.suffix);
+  char* to = extend(out_, prefix.size() + leaf.entry_bytes(lowest, lowest + count) +
                               count * kMaxSizesBytes + Node::kSlackBytes);
-  to = put_row(to, known, {last_key().substr(known), previous.value, previous.expiry});
-  for (size_t step = 1; step < count; ++step) {
-    Node::Entry entry = leaf.entry_at(forwards ? begin + step : end - 1 - step);
-    const size_t shared = shared_in_node(previous.suffix, entry.suffix);
-    previous = entry;
-    entry.suffix.remove_prefix(shared);
-    to = put_sizes(to, prefix.size() + shared, entry);
-    to = put_node_bytes(put_node_bytes(to, entry.suffix), entry.value);
-  }
-  trim(out_, to);
-  remember(prefix.size(), previous.suffix);
+  to = put_row(to, known, {last_key().substr(known), entry.value, entry.expiry});
+  trim(out_, put_following_rows(to, leaf.all_entries(), start, last));
+  remember(prefix.size(), leaf.entry_at(last).suffix);
   count_ += count;
   return count == end - begin;
 }

@@ -29,7 +29,12 @@ class RowWriter {
   // Adds up to `limit` of the leaf's rows in [low, high), in the order given by `direction`.
   // Returns false if the limit left some out.
   bool add_leaf(const Node& leaf, std::string_view low, std::string_view high, Direction direction,
-                size_t limit = kAllRows);
+                size_t limit = kAllRows) {
+    return add_leaf(leaf, leaf.lower_bound(low), high, direction, limit);
+  }
+  // The same, for a caller that has the lower bound of `low`.
+  bool add_leaf(const Node& leaf, size_t begin, std::string_view high, Direction direction,
+                size_t limit);
 
   // The number of rows that this writer has added, and the key of the latest.
   size_t count() const { return count_; }

@@ -2,6 +2,7 @@
 #include <benchmark/benchmark.h>
 
 #include "tree/in_place.h"
+#include "tree/locate.h"
 #include "tree/node_builder.h"
 #include "tree/testing.h"
 
@@ -46,6 +47,20 @@ void lookup(State& state) {
   }
 }
 BENCHMARK(lookup)->Arg(kHotRows)->Arg(kRows);
+
+void lookups_together(State& state) {
+  TestTree tree = loaded_tree();
+  Keys keys(state.range(0));
+  std::array<Descent, kMostDescents> descents;
+  while (state.KeepRunningBatch(descents.size())) {
+    for (Descent& descent : descents) descent = {&tree.nodes, tree.branch.root, keys.next()};
+    locate(descents);
+    for (const Descent& descent : descents) {
+      DoNotOptimize(descent.place.leaf->row_at(descent.place.index, descent.key));
+    }
+  }
+}
+BENCHMARK(lookups_together)->Arg(kHotRows)->Arg(kRows);
 
 void scan_20_rows_of_a_leaf(State& state) {
   TestTree tree = loaded_tree();

@@ -171,9 +171,9 @@ void trace(pb::Continuation& continuation, PeerId process, pb::Step::Move move, 
   step.set_why(std::string(why));
 }
 
-void look_up(const tree::Node& leaf, std::string_view key, pb::Reply& reply) {
+void answer_lookup(const std::optional<tree::Row>& row, pb::Reply& reply) {
   note_work(Work::kLeafRead);
-  if (const auto row = leaf.find(key)) {
+  if (row) {
     reply.mutable_value()->assign(row->value);
     reply.set_expiry_ms(row->expiry);
   } else {
@@ -190,7 +190,7 @@ ChunkWriter::ChunkWriter(pb::Continuation& continuation, pb::Chunk& chunk)
   *(continuation.before() ? chunk.mutable_high() : chunk.mutable_low()) = continuation.key();
 }
 
-bool ChunkWriter::cross(const tree::Node& leaf) {
+bool ChunkWriter::cross(const tree::Node& leaf, std::optional<size_t> cursor_index) {
   pb::Scan& scan = *continuation_.mutable_scan();
   const bool reverse = continuation_.before();
   const std::string_view cursor = continuation_.key();
@@ -207,7 +207,8 @@ bool ChunkWriter::cross(const tree::Node& leaf) {
   } else if (reverse) {
     rows_.add_leaf(leaf, edge, cursor, tree::Direction::kBackwards, limit);
   } else {
-    rows_.add_leaf(leaf, cursor, edge, tree::Direction::kForwards, limit);
+    const size_t begin = cursor_index ? *cursor_index : leaf.lower_bound(cursor);
+    rows_.add_leaf(leaf, begin, edge, tree::Direction::kForwards, limit);
   }
   const size_t taken = rows_.count() - rows_before;
   note_work(Work::kLeafRead);

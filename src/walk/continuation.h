@@ -82,8 +82,11 @@ size_t footprint(const pb::Continuation& continuation);
 void trace(pb::Continuation& continuation, PeerId process, pb::Step::Move move, uint32_t level,
            std::string_view why);
 
-// Answers a lookup from the key's leaf.
-void look_up(const tree::Node& leaf, std::string_view key, pb::Reply& reply);
+// Answers a lookup with what the key's leaf holds.
+void answer_lookup(const std::optional<tree::Row>& row, pb::Reply& reply);
+inline void look_up(const tree::Node& leaf, std::string_view key, pb::Reply& reply) {
+  answer_lookup(leaf.find(key), reply);
+}
 // Answers a fetch, with no bytes if its sender holds this version already.
 void give_copy(const pb::Fetch& fetch, const tree::Node& node, pb::Reply& reply);
 
@@ -95,7 +98,8 @@ class ChunkWriter {
 
   // Takes the rows of the leaf that covers the continuation's position, and moves the continuation
   // past it. Returns false if that ends the scan.
-  bool cross(const tree::Node& leaf);
+  // `cursor_index` is the lower bound of its key there, if that is known.
+  bool cross(const tree::Node& leaf, std::optional<size_t> cursor_index = {});
 
  private:
   pb::Continuation& continuation_;

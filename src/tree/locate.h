@@ -1,0 +1,41 @@
+// Finds the places of several keys at once.
+//
+// One descent waits for memory about ten times in a row. These take their steps in turn, and each
+// asks for the memory of its next step first, so all of them wait together.
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "tree/branch.h"
+
+namespace roamtree::tree {
+
+// Where a key is, or would be: its leaf, and the first entry there that is not less. It is valid
+// for as long as a pointer from a NodeSource is.
+struct Place {
+  // Null if the place is not known.
+  const Node* leaf = nullptr;
+  size_t index = 0;
+};
+
+struct Descent {
+  // Null to leave this one out.
+  NodeSource* source = nullptr;
+  // Of a branch that holds the key.
+  NodeId root = kNoNode;
+  std::string_view key;
+  // How many rows will be read from there.
+  size_t rows = 1;
+  // The result. It stays unknown if a node is not in memory, and no load is begun.
+  Place place;
+};
+
+// About as many as a core can wait for at once.
+inline constexpr size_t kMostDescents = 16;
+
+void locate(std::span<Descent> descents);
+// The same for one key, but with `descend`, which does begin loads.
+Place locate(NodeSource& source, const Branch& branch, std::string_view key);
+
+}  // namespace roamtree::tree

@@ -1,0 +1,72 @@
+#include "tree/locate.h"
+
+#include <gtest/gtest.h>
+
+#include "tree/testing.h"
+
+namespace roamtree::tree {
+namespace {
+
+// Keys of every length up to beyond two heads, which differ late, and only by the extreme bytes.
+std::string awkward_key(Random& random) {
+  std::string key(1 + random.below(40), '\0');
+  for (int change = 0; change < 2; change++) {
+    key[random.below(key.size())] = static_cast<char>(random.below(3) - 1);
+  }
+  return key;
+}
+
+TEST(Search, RanksKeysAsTheirBytesCompare) {
+  Random random(1);
+  for (int round = 0; round < 300; round++) {
+    const std::string prefix(random.below(3) * 35, 'p');
+    std::set<std::string> keys;
+    for (size_t left = random.below(200); left > 0; left--)
+      keys.insert(prefix + awkward_key(random));
+    std::vector<Row> rows;
+    rows.reserve(keys.size());
+    for (const std::string& key : keys) rows.push_back({key, "\xff\xff"});
+    const NodeRef leaf = Node::lone_leaf({}, rows);
+    for (int probe = 0; probe < 200; probe++) {
+      const std::string key = prefix + awkward_key(random);
+      const auto at_or_below = std::distance(keys.begin(), keys.upper_bound(key));
+      ASSERT_EQ(leaf->lower_bound(key), std::distance(keys.begin(), keys.lower_bound(key)));
+      ASSERT_EQ(leaf->floor({key}).value_or(-1), at_or_below - 1);
+    }
+  }
+}
+
+TEST(Locate, FindsWhatSingleDescentsDoInTreesOfDifferentHeights) {
+  Random random(1);
+  std::array<TestTree, 3> trees = {TestTree(400), TestTree(400), TestTree()};
+  for (int row = 0; row < 3000; row++)
+    trees[row % 100 == 0 ? 0 : 1].put({awkward_key(random), "v"});
+  for (size_t count = 0; count < 100; count++) {
+    std::vector<std::string> keys(count);
+    std::vector<Descent> descents;
+    for (std::string& key : keys) {
+      TestTree& tree = trees[descents.size() % trees.size()];
+      descents.push_back({&tree.nodes, tree.branch.root, key = awkward_key(random), count});
+    }
+    locate(descents);
+    for (size_t index = 0; index < count; index++) {
+      TestTree& tree = trees[index % trees.size()];
+      const Place alone = locate(tree.nodes, tree.branch, keys[index]);
+      ASSERT_EQ(descents[index].place.leaf, alone.leaf);
+      ASSERT_EQ(descents[index].place.index, alone.index);
+    }
+  }
+}
+
+TEST(Locate, BeginsNoLoad) {
+  TestTree tree;
+  tree.load(pack_held_seats(0, 1000));
+  NoLeaves source(tree.nodes);
+  std::array descents = {Descent{&source, tree.branch.root, "key"}, Descent{}};
+  locate(descents);
+  EXPECT_EQ(descents[0].place.leaf, nullptr);
+  EXPECT_TRUE(source.asked.empty());
+}
+
+}  // namespace
+}  // namespace roamtree::tree
