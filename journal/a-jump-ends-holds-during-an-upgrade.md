@@ -1,7 +1,7 @@
 # Below feature level 3, a lasting jump of the clocks ended the holds from before it
 
-**Status: fixed, but for reboots.** Programs below feature level 3 no longer run beside this one, and [measured time](measured-time.md) replaced the guard that is described below.
-Until the upgrade from release 0.4.0 is finished, groups can log no anchors, so two members that reboot with clocks that are ahead still end holds early (`TimeInAnUpgrade.KnownIssueAHoldOutlastsTwoRebootsWithWrongClocks`). So does one that reboots with a right clock, if most members' steady clocks are behind by a pause or a step.
+**Status: fixed.** Programs below feature level 3 no longer run beside this one, and [measured time](measured-time.md) replaced the guard that is described below.
+Reboots during the upgrade from release 0.4.0 could still end holds early, until groups [kept anchors below level 4](anchors-during-an-upgrade.md).
 
 ## How it showed
 

@@ -14,7 +14,7 @@ The changed tests are as strict about early ends as before, or stricter. Some ar
 | A hold moves to a group with one follower paused and the other silent. All clocks are right and synchronised | 594 ms | The target went by the earlier of its two votes. The third returned, and sided with the later | Mended: `MovedHold.NorBesideAPausedAndASilentMember` |
 | 40 moves there and back, between groups whose wall clocks are 15 ms apart | 428 ms, without bound | Wall clocks decided only when that shortened the hold, so their errors never cancelled | Mended: `MovedHold.LosesNoMoreOverManyMovesThanOverOne` |
 | The storm: a hold moves to a group whose last stamp was reckoned over paused members | 51 ms | That stamp was 120 ms beyond every vote. A write allowed for it, and a move did not | Mended |
-| Below level 4, two members are paused for 5 s in turn, and one then reboots with a *right* clock | 5 s | Offsets are zero, so its vote jumps to the wall clock | A limit of the upgrade |
+| Below level 4, two members are paused for 5 s in turn, and one then reboots with a *right* clock | 5 s | Offsets are zero, so its vote jumps to the wall clock | [Mended later](anchors-during-an-upgrade.md) |
 | The storm below level 4, with no reboot: 6 of about 80 seeds | 8 to 672 ms | By reading only: a vote that is over a second ahead dates no hold, though it may be the one that confirmed the call | Mended: while clocks are that far apart, calls wait for every member (`InAnUpgrade/ClockStorm.*`) |
 
 The simulator's kind `wrong-clocks` had found the first, and none of those in moves. The storm differs in three ways: most pauses are too short for an election, faults come 20 µs to 500 ms apart, and every seat is asked for again every few milliseconds.

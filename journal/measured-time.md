@@ -78,5 +78,6 @@ With the entry of each second taken out too, 16 of its 24 seeds fail. It has no 
 
 ## What is left
 
+Three rules above have since been replaced: [wall clocks no longer decide within 20 ms, and no stray vote dates a hold](holds-gain-every-doubt.md), and [groups keep anchors during the upgrade](anchors-during-an-upgrade.md).
 [docs/time.md](../docs/time.md#what-can-still-end-a-hold-early) lists the early ends. Holds also last longer by a pause of most machines, or of one beside a silent member.
 A group that is ahead of its wall clocks stays ahead until `reset-time`, where it used to stand still until they caught up. That is on purpose: standing still made every hold late.

@@ -1,7 +1,7 @@
 # The outside check of 0.5.0
 
 **On commit 5dcd136, no write was lost, none ran twice, no hold ended early, and no operation on several keys was torn,** in 22 million calls under 637 faults.
-One promise broke in the product: with clocks 9% apart, two holds ended 0.4 s late (G27). It is not mended.
+One promise broke in the product: with clocks 9% apart, two holds ended 0.4 s late (G27). It was [mended later](holds-gain-every-doubt.md), and so was the rig.
 One more line says `BROKEN` by a fault of the rig (G50), and I3 broke twice within the limits that the documents admit.
 The other 76 promises that the rig covers held, and none went unexercised. `all` exited with 1.
 It was run once, by somebody who wrote none of the release, and no run was repeated.

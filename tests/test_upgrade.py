@@ -291,6 +291,31 @@ def test_a_lasting_jump_in_the_middle_of_an_upgrade_ends_no_hold(new_fleet, upgr
     assert_the_hold_has_its_time()
 
 
+@pytest.mark.parametrize("is_home", [True, False])
+def test_one_reboot_into_the_new_program_ends_no_hold(new_fleet, is_home):
+    """Two clocks have been set back, and the reboot puts one of them right."""
+    hold_s = 12
+    fleet = new_fleet(3, {"--clock-jump-wait": 1}, program=OLD)
+    fleet("put", "plain", "alice", *PATIENTLY)
+    home = fleet.home_of("seat")
+    slow, third = (server for server in fleet.servers if server is not home)
+    rebooted = home if is_home else third
+    for server in slow, rebooted:
+        server.set_dials(wall_error_s=-6)
+    wait_until(lambda: all("followed again" in server.log() for server in (slow, rebooted)))
+    time.sleep(6)
+    began = time.monotonic()
+    fleet("insert", "seat", "alice", "--ttl", hold_s, *PATIENTLY)
+
+    rebooted.stop()
+    rebooted.lose_token()
+    rebooted.set_dials(wall_error_s=0)
+    rebooted.program = NEW
+    rebooted.start()
+    wait_until(lambda: fleet("insert", "seat", "bob", expect=None).returncode == DONE)
+    assert time.monotonic() - began >= hold_s
+
+
 def test_the_old_program_is_shut_out_afterwards(fleet):
     switch_all(fleet, NEW)
     await_newest_level(fleet)

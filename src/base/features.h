@@ -107,7 +107,7 @@ inline constexpr FeatureLevel kIdGenerations{5};
 // A group logs anchors for its members' steady clocks, and goes by those (group/group_time.h).
 inline constexpr FeatureLevel kAnchoredTime{4};
 
-// A group knows whether all its holds were loaded (group/hold_shift.h).
-inline constexpr FeatureLevel kLoadedHolds{5};
+// A group can owe moved holds some time, in place of changing their ends (group/hold_shift.h).
+inline constexpr FeatureLevel kOwedTime{5};
 
 }  // namespace roamtree

@@ -44,7 +44,7 @@ std::string SteadyClock::note() const {
 void SteadyClock::resume(std::string_view note) {
   Note last;
   if (!store::take(note, last) || last.at > now()) return;
-  if (last.id >= kLeastId) id_ = last.id;
+  id_ = last.id >= kLeastId ? last.id : 0;
   for (Leap leap; store::take(note, leap);) last.time -= leap.to - leap.from;
   base_ = last.time.time_since_epoch() - last.at.time_since_epoch();
   ask_again_at_ = {};

@@ -65,11 +65,10 @@ TEST_F(SteadyClockTest, TheNoteOfTheLastReleaseGivesTheTimeBeforeItsLeaps) {
   for (const uint64_t word : {1, 0}) store::put(note, word);
   for (const WallTime end : {machine.wall(), leapt}) store::put(note, end);
   store::put(note, uint64_t{0});
-  const uint64_t id = clock.steady().id;
   machine.error = 1h;
   clock.resume(note);
   EXPECT_EQ(clock.steady().ms, kStartMs);
-  EXPECT_EQ(clock.steady().id, id);
+  EXPECT_EQ(clock.steady().id, 0);
 }
 
 }  // namespace

@@ -35,7 +35,6 @@ Group::Group(GroupId id, tree::NodeSource& nodes, std::string_view bytes)
   config_ = saved.config();
   time_.restore(saved);
   hold_shift_.restore(saved);
-  clock_leads_ = saved.clock_leads();
   counters_ = {saved.next_node(), saved.next_version()};
   rows_ = saved.rows();
   owned_branches_.restore(saved);
@@ -53,7 +52,6 @@ std::string Group::save() const {
   *saved.mutable_config() = config_;
   time_.save(saved);
   hold_shift_.save(saved);
-  if (!clock_leads_.leads().empty()) *saved.mutable_clock_leads() = clock_leads_;
   saved.set_next_node(counters_.next_node);
   saved.set_next_version(counters_.next_version);
   saved.set_rows(rows_);
@@ -195,7 +193,7 @@ bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply
     case pb::Command::kShiftHolds:
       return hold_shift_.take_step(edit, owned_branches_);
     case pb::Command::kClockLeads:
-      clock_leads_ = command.clock_leads();
+      time_.set_clock_leads(command.clock_leads());
       return true;
     case pb::Command::kForgetCommits:
       for (const pb::CommitRecord& commit : command.forget_commits().commits()) {
@@ -252,7 +250,7 @@ bool Group::leap(const pb::Command::Leap& leap) {
   hold_shift_.note_advance(time_.now_ms() - before_ms, has_holds());
   const uint64_t from_ms = time_.advance(leap.to_ms());
   hold_shift_.begin_ahead(from_ms, time_.now_ms());
-  clock_leads_.Clear();
+  time_.set_clock_leads({});
   return true;
 }
 
@@ -335,7 +333,7 @@ bool Group::adopt(const pb::Command::Adopt& adoption, tree::Edit& edit) {
   }
   if (!planted(Bug::kDropIntentsInMove)) intents_.import_from(slice.intents());
   time_.import_from(slice);
-  if (group::has_holds(slice)) hold_shift_.import_from(slice);
+  if (group::has_holds(slice)) hold_shift_.import_from(slice, time_.now_ms());
   rows_ += row_change;
   *outcome.mutable_route() = routing::make_route(owned->branch.range, {id_, owned->epoch});
   untouched_slices_.note_adoption(source, range, time_.now_ms());

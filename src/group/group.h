@@ -157,7 +157,6 @@ class Group {
   pb::Config config_;
   GroupTime time_{config_};
   HoldShift hold_shift_;
-  pb::ClockLeads clock_leads_;
   tree::Counters counters_;
   uint64_t rows_ = 0;
   OwnedBranches owned_branches_;

@@ -18,6 +18,7 @@ constexpr size_t kDefaultMaxIntervals = 32;
 void GroupTime::save(pb::SavedGroup& saved) const {
   saved.set_time_ms(now_ms_);
   if (timekeeping_) *saved.mutable_timekeeping() = *timekeeping_;
+  if (!clock_leads_.leads().empty()) *saved.mutable_clock_leads() = clock_leads_;
   if (!notes_dates_) return;
   used_.save(*saved.mutable_used_dates());
   for (const Bar& bar : bars_) {
@@ -31,6 +32,7 @@ void GroupTime::save(pb::SavedGroup& saved) const {
 void GroupTime::restore(const pb::SavedGroup& saved) {
   now_ms_ = saved.time_ms();
   if (saved.has_timekeeping()) timekeeping_ = saved.timekeeping();
+  clock_leads_ = saved.clock_leads();
   notes_dates_ = saved.has_used_dates();
   used_ = DateSet(saved.used_dates(), max_intervals());
   for (const pb::SavedGroup::Bar& entry : saved.bars()) {

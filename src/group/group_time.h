@@ -11,10 +11,10 @@
 //    steady clock plus the offset. It has none while the IDs differ.
 //
 // 2. Stamps and dates (home/member_clocks.h). The home stamps the time that most votes have
-// reached.
-//    It dates a hold by the latest vote, once a majority has spoken since the call began. Any two
-//    majorities share a member, and no clock runs fast. So from a hold's date to any later stamp is
-//    no more than has really passed, whichever clocks were paused and whoever is the home.
+//    reached. It dates a hold by the latest vote of a majority that has spoken since the call
+//    began. Any two majorities share a member, and no clock runs fast. So from a hold's date to any
+//    later stamp is no more than has really passed, whichever clocks were paused and whoever is the
+//    home. If one of those votes has strayed ahead, the hold waits for step 3, or it would be late.
 //
 // 3. Anchoring (home/timekeeper.h). The home anchors a member that is new, has rebooted or has
 //    strayed, at no later a time than most votes have reached. So that never advances the time. Of
@@ -36,11 +36,14 @@
 //    the most by which its own can be ahead to the ends of the holds. A group that is seconds ahead
 //    declines slices, so a wrong time does not spread.
 //
-// A round trip leaves a clock in doubt by its length. In 3 and 6 that doubt would add up, so within
-// it the wall clocks decide: if they are synchronised, or if no more than 20 ms are at stake.
+// A round trip leaves a clock in doubt by its length. In 3 and 6 holds gain that doubt, unless
+// synchronised wall clocks settle it. Distant holds gain it with their ends unchanged
+// (hold_shift.h).
 //
-// Below the feature level kAnchoredTime, as in an upgrade from release 0.4.0, every offset is zero
-// and nothing is relabelled. Two members that reboot with wrong clocks can then end holds early.
+// 7. The upgrade from release 0.4.0 (home/older_homes.h). All this holds below the feature level
+//    kAnchoredTime too, but an older program may lead next, and it takes every offset as zero. So
+//    no offset is above zero, no hold is dated before the time that such a home would go by, and
+//    the time is relabelled only to catch up with that.
 //
 // What the time decides. A row is erased, by a logged command, once the group's time has reached
 // the row's expiry time. Every request ID holds the *date* on which it was made. The *horizon* is
@@ -92,9 +95,15 @@ class GroupTime {
   void restore(const pb::SavedGroup& saved);
 
   uint64_t now_ms() const { return now_ms_; }
-  // Null until the group has logged one, which it does from the feature level kAnchoredTime.
-  const pb::Timekeeping* timekeeping() const { return timekeeping_ ? &*timekeeping_ : nullptr; }
+  // Null until the group has logged one.
+  const pb::Timekeeping* timekeeping() const {
+    if (timekeeping_) return &*timekeeping_;
+    return clock_leads_.has_timekeeping() ? &clock_leads_.timekeeping() : nullptr;
+  }
+  // Whether every program that may lead the group goes by `timekeeping`.
+  bool binds_every_home() const { return timekeeping_.has_value(); }
   void set_timekeeping(const pb::Timekeeping& timekeeping) { timekeeping_ = timekeeping; }
+  void set_clock_leads(const pb::ClockLeads& leads) { clock_leads_ = leads; }
   // For a rescue, after which one member's vote would be a majority.
   void drop_anchors() {
     if (timekeeping_) timekeeping_->clear_anchors();
@@ -166,6 +175,7 @@ class GroupTime {
   const pb::Config& config_;
   uint64_t now_ms_ = 0;
   std::optional<pb::Timekeeping> timekeeping_;
+  pb::ClockLeads clock_leads_;
   bool notes_dates_ = false;
   DateSet used_;
   // Sorted by the low ends of their keys, which may overlap. Empty unless some clocks have been

@@ -57,6 +57,13 @@ std::optional<std::string> shift_some(tree::Edit& edit, tree::Branch& branch, st
   return std::string(lower_high(gathered_to, *put_to));
 }
 
+void widen(pb::Doubt& doubt, uint64_t owed_ms, int64_t end_ms) {
+  const bool is_first = doubt.owed_ms() == 0;
+  doubt.set_first_end_ms(is_first ? end_ms : std::min(doubt.first_end_ms(), end_ms));
+  doubt.set_last_end_ms(is_first ? end_ms : std::max(doubt.last_end_ms(), end_ms));
+  doubt.set_owed_ms(std::max(doubt.owed_ms(), owed_ms));
+}
+
 }  // namespace
 
 // A loaded row may have any expiry time, and none may become permanent, or too late for a backup
@@ -75,6 +82,7 @@ void HoldShift::save(pb::SavedGroup& saved) const {
   saved.set_gaps_since_shift_ms(gaps_ms_);
   saved.set_shifted_at_ms(shifted_at_ms_);
   saved.set_loaded_until_ms(loaded_until_ms_);
+  if (doubt_.owed_ms() != 0) *saved.mutable_doubt() = doubt_;
 }
 
 void HoldShift::restore(const pb::SavedGroup& saved) {
@@ -86,6 +94,7 @@ void HoldShift::restore(const pb::SavedGroup& saved) {
   gaps_ms_ = saved.gaps_since_shift_ms();
   shifted_at_ms_ = saved.shifted_at_ms();
   loaded_until_ms_ = saved.loaded_until_ms();
+  doubt_ = saved.doubt();
 }
 
 void HoldShift::begin_ahead(uint64_t from_ms, uint64_t to_ms) {
@@ -128,7 +137,23 @@ void HoldShift::export_to(pb::Slice& slice) const {
   slice.set_loaded_until_ms(loaded_until_ms_);
 }
 
-void HoldShift::import_from(const pb::Slice& slice) {
+uint64_t HoldShift::owed_ms(uint64_t now_ms) const {
+  return std::cmp_less(now_ms, doubt_.last_end_ms() + total_ms()) ? doubt_.owed_ms() : 0;
+}
+
+uint64_t HoldShift::due_ms(uint64_t time_ms) const {
+  if (std::cmp_less(time_ms, doubt_.first_end_ms() + total_ms())) return 0;
+  return owed_ms(time_ms - doubt_.owed_ms());
+}
+
+void HoldShift::import_from(const pb::Slice& slice, uint64_t now_ms) {
+  if (owed_ms(now_ms) == 0) doubt_.Clear();
+  if (slice.has_doubt()) {
+    for (const int64_t end_ms : {slice.doubt().first_end_ms(), slice.doubt().last_end_ms()}) {
+      widen(doubt_, slice.doubt().owed_ms(),
+            std::clamp<int64_t>(end_ms, 0, kLatestExpiryMs) - total_ms());
+    }
+  }
   ahead_ms_ = std::min(ahead_ms_, slice.shifted_ahead_ms());
   loaded_until_ms_ = std::max(loaded_until_ms_, slice.loaded_until_ms());
   since_gap_ms_ = std::min({since_gap_ms_, slice.shifted_since_gap_ms(), ahead_ms_});
@@ -171,12 +196,17 @@ void shift_hold(pb::Pin& pin, int64_t by_ms) {
   if (pin.holds_from_ms() != 0) pin.set_holds_from_ms(shifted(pin.holds_from_ms(), by_ms));
 }
 
-void shift_holds(pb::Slice& slice, int64_t by_ms) {
+void shift_holds(pb::Slice& slice, int64_t by_ms, uint64_t owed_after_ms) {
+  slice.clear_doubt();
   if (by_ms == 0) return;
   std::string packed;
   tree::RowWriter writer(packed);
   for (tree::RowReader rows(slice.rows()); std::optional<tree::Row> row = rows.next();) {
-    if (row->expiry != tree::kNoExpiry) row->expiry = shifted(row->expiry, by_ms);
+    if (row->expiry != tree::kNoExpiry && row->expiry > owed_after_ms) {
+      widen(*slice.mutable_doubt(), by_ms, static_cast<int64_t>(row->expiry));
+    } else if (row->expiry != tree::kNoExpiry) {
+      row->expiry = shifted(row->expiry, by_ms);
+    }
     writer.add(*row);
   }
   slice.set_rows(std::move(packed));

@@ -14,6 +14,10 @@
 // A loaded row is given its end as a wall-clock time, which may have been right though the group's
 // time was not. So until such rows have ended, holds go back no further than they have been moved
 // ahead since the load.
+//
+// A move leaves the ends of its holds in doubt by a few milliseconds. Distant ends are not changed
+// for that, so that dumps and backups agree. The group *owes* them that time instead, and stamps
+// that much less while they fall due.
 #pragma once
 
 #include <cstdint>
@@ -47,7 +51,10 @@ class HoldShift {
   // A slice says how far a reset may move its holds back. The group that adopts those holds then
   // moves none further than that.
   void export_to(pb::Slice& slice) const;
-  void import_from(const pb::Slice& slice);
+  void import_from(const pb::Slice& slice, uint64_t now_ms);
+  // The most that is owed to any hold, and what must be taken off this time before it is stamped.
+  uint64_t owed_ms(uint64_t now_ms) const;
+  uint64_t due_ms(uint64_t time_ms) const;
   // Returns false, having changed nothing, if a node is missing.
   [[nodiscard]] bool take_step(tree::Edit& edit, OwnedBranches& branches);
 
@@ -71,11 +78,14 @@ class HoldShift {
   uint64_t since_gap_ms_ = 0;
   uint64_t gaps_ms_ = 0;
   uint64_t shifted_at_ms_ = 0;
+  // Its ends are less `total_ms`, so that no shift changes them.
+  pb::Doubt doubt_;
 };
 
 // Moves the end of the hold that a pin would write, if any (intents.h).
 void shift_hold(pb::Pin& pin, int64_t by_ms);
-// Moves the ends of the holds in a slice, and what its retry records say of them.
-void shift_holds(pb::Slice& slice, int64_t by_ms);
+// Moves the ends of the holds in a slice, and what its retry records say of them. Rows that end
+// after `owed_after_ms` are owed that time instead.
+void shift_holds(pb::Slice& slice, int64_t by_ms, uint64_t owed_after_ms = UINT64_MAX);
 
 }  // namespace roamtree::group

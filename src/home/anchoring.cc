@@ -28,10 +28,8 @@ Anchoring::Bounds Anchoring::bounds() const {
   const Bounds logged{logged_ms_, logged_ms_, own_.wall_lead_ms - logged_ms_, own_.is_synchronised};
   const Votes cast = votes();
   if (!cast.has_majority()) return logged;
-  const int64_t least_ms = cast.reached_by_most(
-      [](const Votes::Vote& vote) { return vote.clock->least_ahead_ms + vote.offset_ms; });
-  const int64_t most_ms = cast.reached_by_most(
-      [](const Votes::Vote& vote) { return vote.clock->most_ahead_ms + vote.offset_ms; });
+  const int64_t least_ms = cast.reached_by_most(&Votes::Vote::least_ahead_ms);
+  const int64_t most_ms = cast.reached_by_most(&Votes::Vote::most_ahead_ms);
   if (most_ms + kClockToleranceMs < logged_ms_) return logged;
   const std::optional<int64_t> synchronised_ms = cast.synchronised_lead_ms();
   return {least_ms, most_ms, synchronised_ms.value_or(cast.wall_lead_ms()),
@@ -86,9 +84,7 @@ void Anchoring::mend(bool is_patient, int64_t least_before_ms) {
         safe_ms < by_walls_ms && by_walls_ms <= time.most_ms - clock.least_ahead_ms;
     const bool are_synchronised = time.is_synchronised && clock.stamp.is_synchronised;
     RT_REACHED("time: a member was anchored");
-    set_anchor(member, is_possible && prefers_wall_clocks(by_walls_ms - safe_ms, are_synchronised)
-                           ? by_walls_ms
-                           : safe_ms);
+    set_anchor(member, is_possible && are_synchronised ? by_walls_ms : safe_ms);
   }
   // A member that has lost its vote keeps its anchor until another takes its place. To anchor it
   // again when it returns would lose a round trip.

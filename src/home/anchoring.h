@@ -55,10 +55,4 @@ class Anchoring {
   pb::Timekeeping& timekeeping_;
 };
 
-// Two clocks are compared by a round trip, which gives a figure that is safe, and by the wall
-// clocks. Whether to go by the second, which is nearer to the danger by `stake_ms`.
-inline bool prefers_wall_clocks(int64_t stake_ms, bool are_synchronised) {
-  return are_synchronised || stake_ms <= kClockToleranceMs;
-}
-
 }  // namespace roamtree::home

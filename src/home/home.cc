@@ -37,7 +37,7 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
       losers_(leadership_, responder_, expirer_, provisional_, server.counters),
       mover_(settings, leadership_, server.move_channel, walker_.routes(), clock_, transport_,
              server.recorder, server.counters),
-      receiver_(leadership_, server.move_channel, mover_, server.meter, clock_),
+      receiver_(leadership_, server.move_channel, mover_, server.meter),
       order_follower_(settings, leadership_, mover_, server.meter, server.planner_advice),
       spreader_(settings, leadership_, mover_, server.planner_advice),
       unconfirmed_(settings, server.wait_budget, clock_, responder_, outages_, &replica),

@@ -1,4 +1,5 @@
 #include "home/homes.h"
+#include "home/older_homes.h"
 
 #include <absl/container/inlined_vector.h>
 
@@ -7,6 +8,7 @@
 #include "balance/layout.h"
 #include "base/probes.h"
 #include "home/eras.h"
+#include "home/older_homes.h"
 
 namespace roamtree::home {
 namespace {
@@ -111,6 +113,7 @@ Instant Homes::turn() {
   if (now >= tell_time_at_) {
     tell_time_at_ = now + kTellTimeInterval;
     transport_.set_groups_offset(median_offset_ms(replicas_, transport_.self(), clock_.steady()));
+    transport_.hide_clock(may_mislead_older_homes(replicas_, transport_, clock_.steady()));
   }
   wait_budget_->retry_until = now + settings_.max_retry_time;
   Instant wake = election_queue_.retry([this](pb::Continuation& waiting) {

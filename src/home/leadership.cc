@@ -10,32 +10,12 @@ namespace {
 
 // An entry is the least that is sent or applied in a turn. By this size its fixed cost is nothing.
 const Bound kMaxBatchBytes{"bytes in a batch of writes", 16 << 10, /*least=*/1};
-// Well below the lead at which a vote is left out (member_clocks.cc).
-constexpr int64_t kLeastStrayMs = 500;
 
 }  // namespace
 
-// Without anchors, a vote that is far ahead dates no hold. It may be the only one that has spoken
-// since a call began, so while there is such a vote, calls wait for every member that is in touch.
-raft::ReadTicket Leadership::confirmed_reads() const {
-  if (!is_held()) return raft::ReadTicket::min();
-  const raft::ReadTicket by_most = replica_.confirmed_reads();
-  if (group_.level() >= kAnchoredTime) return by_most;
-  const HeardMembers heard = clocks_.heard();
-  if (heard.empty()) return by_most;
-  const auto [least, most] = std::ranges::minmax(
-      heard, {}, [](const HeardMember& member) { return member.clock.least_ahead_ms; });
-  if (most.clock.least_ahead_ms - least.clock.least_ahead_ms <= kLeastStrayMs) return by_most;
-  raft::ReadTicket by_all = by_most;
-  for (const HeardMember& member : heard) {
-    by_all = std::min(by_all, replica_.answered_by(member.id).value_or(by_all));
-  }
-  return by_all;
-}
-
-// Nothing is stamped while the log may hold an entry that relabels the time.
+// Nothing is stamped while the log may hold an entry that relabels the time, or owes some.
 uint64_t Leadership::stamp_ms() const {
-  return has_applied(std::max(time_set_at_, first_index_)) ? clocks_.earliest_ms() : 0;
+  return has_applied(std::max({time_set_at_, owed_at_, first_index_})) ? clocks_.earliest_ms() : 0;
 }
 
 std::optional<replica::LogIndex> Leadership::propose(pb::Command& command) {
@@ -44,8 +24,9 @@ std::optional<replica::LogIndex> Leadership::propose(pb::Command& command) {
   using enum raft::EntryKind;
   const std::optional<replica::LogIndex> index =
       replica_.propose(serialize(command), command.has_feature_level() ? kUpgrade : kCommand);
-  if (index && command.has_keep_time()) anchors_set_at_ = *index;
-  if (index && command.keep_time().relabel_ms() != 0) time_set_at_ = *index;
+  if (index && (command.has_keep_time() || command.has_clock_leads())) anchors_set_at_ = *index;
+  if (index && (command.keep_time().relabel_ms() != 0 || command.has_leap())) time_set_at_ = *index;
+  if (index && command.adopt().slice().has_doubt()) owed_at_ = *index;
   return index;
 }
 

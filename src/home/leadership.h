@@ -33,7 +33,9 @@ class Leadership {
   // A read takes a ticket when it arrives, and may be served once `confirmed_reads` has reached it:
   // a majority has then said that this term had not ended (raft/read_index.h).
   raft::ReadTicket take_read_ticket() { return replica_.take_read_ticket(); }
-  raft::ReadTicket confirmed_reads() const;
+  raft::ReadTicket confirmed_reads() const {
+    return is_held() ? replica_.confirmed_reads() : raft::ReadTicket::min();
+  }
   // Who may say so to the read's shipper instead (walk/witnesses.h).
   raft::Witnesses witnesses() const { return is_held() ? replica_.witnesses() : raft::Witnesses{}; }
   // The same as taking a ticket, but every voter is asked to answer at once.
@@ -78,7 +80,9 @@ class Leadership {
   int64_t wall_lead_ms(Duration least) const;
   // Call this after each entry has been applied.
   void applied(replica::LogIndex index) {
-    if (index <= first_index_ || index == anchors_set_at_) clocks_.reread();
+    if (index <= std::max({first_index_, anchors_set_at_, time_set_at_, owed_at_})) {
+      clocks_.reread();
+    }
   }
 
  private:
@@ -93,6 +97,8 @@ class Leadership {
   // The latest entry that changes the anchors, and the latest that relabels the time as well.
   replica::LogIndex anchors_set_at_{};
   replica::LogIndex time_set_at_{};
+  // The latest that adopts holds which are owed time.
+  replica::LogIndex owed_at_{};
   bool is_date_wanted_ = false;
 
   struct Batch {

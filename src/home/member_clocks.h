@@ -56,8 +56,8 @@ class MemberClocks {
   void tell_rows_time(ReplyOrUpdate& message) const {
     if (earliest_ms() == 0) return;
     const uint64_t time_ms = std::max(group_.time().now_ms(), earliest_ms());
-    const bool tells_both = reading().latest_vote_ms > time_ms + kLeastToldSpreadMs;
-    message.set_rows_time_ms(tells_both ? reading().latest_vote_ms : time_ms);
+    const bool tells_both = reading().latest_ms > time_ms + kLeastToldSpreadMs;
+    message.set_rows_time_ms(tells_both ? reading().latest_ms : time_ms);
     message.set_earlier_rows_time_ms(tells_both ? time_ms : 0);
   }
 
@@ -80,14 +80,12 @@ class MemberClocks {
     int64_t own_ms = 0;
     uint64_t earliest_ms = 0;
     uint64_t latest_ms = kLatestExpiryMs;
-    // This differs from `latest_ms` only below the feature level kAnchoredTime.
-    uint64_t latest_vote_ms = 0;
-    // What a hold must be given, so that synchronised clocks cannot end it early after an outage.
-    std::optional<uint64_t> margin_ms;
+    std::optional<uint64_t> hold_start_ms;
   };
 
   const Reading& reading() const { return reading_ ? *reading_ : reading_.emplace(read()); }
   Reading read() const;
+  std::optional<uint64_t> date_for_holds(const Votes& votes, Instant now) const;
   std::optional<uint64_t> margin_ms(const Votes& votes) const;
   uint64_t since_reading_ms() const;
 

@@ -10,16 +10,18 @@
 #include "base/serialize.h"
 #include "home/anchoring.h"
 #include "home/group_state_machine.h"
+#include "home/older_homes.h"
 
 namespace roamtree::home {
 namespace {
 
 constexpr Duration kLookInterval = 50ms;
 constexpr uint64_t kTimeIntervalMs = 1000;
-// Of two votes that differ a little, the later stays for this long, in case the third returns.
+// Of two votes that differ a little, the later stays for this long, in case the third returns, or
+// until a hold needs a date.
 constexpr Duration kPatience = 2s;
-// Several heartbeats.
-constexpr Duration kWaitForOldHome = 250ms;
+// In an upgrade, new holds last longer by up to this before the time is relabelled.
+constexpr int64_t kMostLagBehindOlderHomesMs = 100;
 
 // The logged lead stays true of the holds that were dated under it. So it is dropped only when the
 // clocks can no longer bear it out, and it is in the way of a new hold.
@@ -85,26 +87,38 @@ void Timekeeper::follow_wall_clocks(Instant now) {
 void Timekeeper::look_at_clocks(Instant now, bool follows_at_once) {
   look_at_ = now + kLookInterval;
   const group::Group& group = leadership_.group();
-  if (group.level() < kAnchoredTime) return hand_over_if_outrun(now);
+  if (group.level() < kOldestFeatureLevel) return;
+  const bool is_upgrading = group.level() < kAnchoredTime;
+  const std::vector<PeerId>& voters = leadership_.replica().members();
   const pb::Timekeeping* logged = group.time().timekeeping();
   pb::Timekeeping wanted = logged != nullptr ? *logged : pb::Timekeeping();
   HeardMembers heard = leadership_.clocks().heard();
+  if (logged == nullptr && group.time().now_ms() != 0) {
+    recall_older_clocks(heard);
+    wanted = first_anchors(voters, heard);
+  }
   mend_anchors(heard, wanted, now);
+  if (logged == nullptr && round_) return;
+  if (is_upgrading) keep_votes_behind_bare_clocks(wanted);
   const bool is_date_wanted = leadership_.is_date_wanted();
-  leadership_.forget_wanted_date();
-  const Votes votes(leadership_.replica().members(), heard, &wanted);
+  if (!round_) leadership_.forget_wanted_date();
+  const Votes votes(voters, heard, &wanted);
   if (!votes.has_majority()) return;
   note_synchronised_lead(votes.synchronised_lead_ms(), is_date_wanted, wanted);
-  const int64_t due_ms = judge_wall_clocks(votes, wanted);
-  const int64_t by_ms =
-      follows_at_once ? votes.plain_wall_lead_ms(settings_.least_relabelling) : due_ms;
+  int64_t by_ms = 0;
+  if (is_upgrading) {
+    by_ms = lead_of_bare_clocks(votes);
+    if (by_ms <= kMostLagBehindOlderHomesMs) by_ms = 0;
+  } else {
+    by_ms = judge_wall_clocks(votes, wanted);
+    if (follows_at_once) by_ms = votes.plain_wall_lead_ms(settings_.least_relabelling);
+  }
   if (by_ms != 0) relabel(by_ms, wanted);
+  if (is_upgrading) keep_votes_behind_bare_clocks(wanted);
 
-  pb::Command command;
-  if (logged == nullptr || serialize(wanted) != serialize(*logged)) {
-    *command.mutable_keep_time()->mutable_timekeeping() = std::move(wanted);
-    command.mutable_keep_time()->set_relabel_ms(by_ms);
-    if (!log(command)) return;
+  const bool is_logged = is_upgrading ? logged != nullptr : group.time().binds_every_home();
+  if (!is_logged || by_ms != 0 || serialize(wanted) != serialize(*logged)) {
+    if (!log_timekeeping(wanted, by_ms)) return;
     look_at_ = now;
     round_.reset();
     if (by_ms == 0) return;
@@ -113,18 +127,21 @@ void Timekeeper::look_at_clocks(Instant now, bool follows_at_once) {
   } else if (group.has_holds() &&
              leadership_.time_ms() >= group.time().now_ms() + kTimeIntervalMs) {
     // Any entry logs the time.
+    pb::Command command;
     command.mutable_purge();
     log(command);
   }
 }
 
-// Only a jump that members of release 0.4.0 have followed leaves a group that has no anchors
-// without a time, and only a home of that release can log it.
-void Timekeeper::hand_over_if_outrun(Instant now) {
-  const bool is_outrun = leadership_.group().has_begun() && leadership_.clocks().earliest_ms() == 0;
-  needy_since_ = is_outrun ? std::min(needy_since_, now) : kNever;
-  if (is_outrun && now >= needy_since_ + kWaitForOldHome && leadership_.hand_over()) {
-    needy_since_ = kNever;
+// The last home has often just been stopped, to be upgraded. With its clock as it was last heard,
+// that is no outage, which would cost an idle group all the time since its last stamp.
+void Timekeeper::recall_older_clocks(HeardMembers& heard) const {
+  for (const PeerId voter : leadership_.replica().members()) {
+    const std::optional<net::HeardClock> clock = transport_.clock_of(voter);
+    if (clock && clock->stamp.id == 0 && clock->leapt_to_ms == 0 &&
+        std::ranges::count(heard, voter, &HeardMember::id) == 0) {
+      heard.push_back({voter, *clock});
+    }
   }
 }
 
@@ -182,14 +199,11 @@ void Timekeeper::mend_anchors(HeardMembers& heard, pb::Timekeeping& wanted, Inst
   if (is_new) {
     wanted.set_walls(first_ms == 0 ? pb::Timekeeping::UNCOMPARED : pb::Timekeeping::AGREE);
     if (first_ms == 0 && anchoring.begin_anew(0, /*trusts_any_clock=*/true)) return;
-  } else if (time.timekeeping() == nullptr) {
-    // The group has just been upgraded, and the votes stay as they were.
-    for (const HeardMember& member : heard) anchoring.set_anchor(member, 0);
-    return;
   } else if (!has_votes && vouch_for_outage(anchoring, wanted)) {
     return;
   }
-  anchoring.mend(/*is_patient=*/now < needy_since_ + kPatience, round.least_before_ms);
+  const bool is_patient = now < needy_since_ + kPatience && !leadership_.is_date_wanted();
+  anchoring.mend(is_patient, round.least_before_ms);
 }
 
 // A new group begins at its members' wall clocks, and this is then zero. But if this server's wall
@@ -223,6 +237,22 @@ int64_t Timekeeper::judge_wall_clocks(const Votes& votes, pb::Timekeeping& wante
   if (leadership_.time_ms() < wanted.walls_since_ms() + settings_.jump_wait / 1ms) return 0;
   if (lead_ms < 0) wanted.set_walls(Walls::STAYED_BEHIND);
   return std::max<int64_t>(lead_ms, 0);
+}
+
+bool Timekeeper::log_timekeeping(const pb::Timekeeping& wanted, int64_t relabel_ms) {
+  pb::Command command;
+  if (leadership_.group().level() >= kAnchoredTime) {
+    *command.mutable_keep_time()->mutable_timekeeping() = wanted;
+    command.mutable_keep_time()->set_relabel_ms(relabel_ms);
+    return log(command);
+  }
+  if (relabel_ms != 0) {
+    command.mutable_leap()->set_from_ms(leadership_.time_ms());
+    command.mutable_leap()->set_to_ms(leadership_.time_ms() + relabel_ms);
+    if (!log(command)) return false;
+  }
+  command = entry_for_older_replicas(wanted);
+  return log(command);
 }
 
 bool Timekeeper::log(pb::Command& command) {

@@ -34,12 +34,13 @@ class Timekeeper {
   };
 
   bool may_log(Instant now) const;
-  void hand_over_if_outrun(Instant now);
   void look_at_clocks(Instant now, bool follows_at_once);
   bool keep_only_answers(const Round& round, HeardMembers& heard, Instant now) const;
   void mend_anchors(HeardMembers& heard, pb::Timekeeping& wanted, Instant now);
+  void recall_older_clocks(HeardMembers& heard) const;
   uint64_t first_time_ms(const SteadyTime& own) const;
   int64_t judge_wall_clocks(const Votes& votes, pb::Timekeeping& wanted) const;
+  bool log_timekeeping(const pb::Timekeeping& wanted, int64_t relabel_ms);
   bool log(pb::Command& command);
 
   const Settings& settings_;
@@ -50,7 +51,7 @@ class Timekeeper {
   // The latest entry. Only one is in the log at a time.
   replica::LogIndex logged_at_{};
   Instant look_at_{};
-  // Since when the group has lacked anchors, or a time.
+  // Since when the group has needed an anchor.
   Instant needy_since_ = kNever;
   std::optional<Round> round_;
 };

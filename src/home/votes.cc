@@ -15,7 +15,7 @@ const pb::Timekeeping::Anchor* find_anchor(PeerId member, const pb::Timekeeping&
 
 std::optional<int64_t> offset_of(PeerId member, const SteadyTime& steady,
                                  const pb::Timekeeping* timekeeping) {
-  if (timekeeping == nullptr) return 0;
+  if (timekeeping == nullptr) return steady.id == 0 ? std::optional<int64_t>(0) : std::nullopt;
   const pb::Timekeeping::Anchor* anchor = find_anchor(member, *timekeeping);
   if (anchor == nullptr || anchor->steady_id() != steady.id) return std::nullopt;
   return anchor->offset_ms();
@@ -29,9 +29,11 @@ Votes::Votes(std::span<const PeerId> voters, const HeardMembers& heard,
     return timekeeping == nullptr || find_anchor(voter, *timekeeping) != nullptr;
   });
   majority_ = std::max(anchored / 2 + 1, (voters.size() + 1) / 2);
+  // The survivor of a rescue may be ahead of the two votes that dated a hold.
+  if (voters.size() == 1 && timekeeping != nullptr && timekeeping->anchors_size() > 1) return;
   for (const auto& [id, clock] : heard) {
     if (const auto offset_ms = offset_of(id, clock.stamp, timekeeping)) {
-      votes_.push_back({&clock, *offset_ms});
+      votes_.push_back({id, &clock, *offset_ms});
     }
   }
 }

@@ -20,7 +20,7 @@ inline constexpr int64_t kClockToleranceMs = 20;
 const pb::Timekeeping::Anchor* find_anchor(PeerId member, const pb::Timekeeping& timekeeping);
 
 // What a member adds to its steady clock to get its vote. Empty if it has no vote. `timekeeping` is
-// null for a group that has logged none.
+// null for a group that has logged none, in which only the clocks of release 0.4.0 have votes.
 std::optional<int64_t> offset_of(PeerId member, const SteadyTime& steady,
                                  const pb::Timekeeping* timekeeping);
 
@@ -34,11 +34,15 @@ using HeardMembers = absl::InlinedVector<HeardMember, 4>;
 class Votes {
  public:
   struct Vote {
+    PeerId member;
     const net::HeardClock* clock;
     int64_t offset_ms;
 
     // How far the member's wall clock is ahead of its vote. No delay of a packet blurs that.
     int64_t wall_lead_ms() const { return clock->stamp.wall_lead_ms - offset_ms; }
+    // The vote is between these two ahead of the home's steady clock.
+    int64_t least_ahead_ms() const { return clock->least_ahead_ms + offset_ms; }
+    int64_t most_ahead_ms() const { return clock->most_ahead_ms + offset_ms; }
   };
 
   // `heard` must outlive this.

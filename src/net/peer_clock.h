@@ -39,6 +39,11 @@ struct HeardClock {
 class PeerClock {
  public:
   static void add_stamp(pb::Packet& packet, const SteadyTime& local);
+  // Release 0.4.0 does not count the clock of a server that says that it is starting.
+  static void hide_stamp(pb::Packet& packet, bool hides) {
+    constexpr uint32_t kStarting = 2;
+    packet.set_clock_standing(hides ? kStarting : 0);
+  }
   // Learns from a packet that came from the peer at `now`. `local` is this server's clock.
   void read_stamps(const pb::Packet& packet, Instant now, const Clock& local);
   // Echoes the peer's last stamp in a packet for it, if that stamp is recent.

@@ -198,6 +198,8 @@ class Transport {
   // steady clock. Without one, it is taken to be the median wall clock.
   void set_groups_offset(std::optional<int64_t> offset_ms) { groups_offset_ms_ = offset_ms; }
   WallTime groups_time() const;
+  // Whether packets tell release 0.4.0 not to count this server's clock. At first they do.
+  void hide_clock(bool hides) { hides_clock_ = hides; }
   std::string last_refusal() const { return network_.last_refusal(); }
   const Traffic& traffic() const { return traffic_; }
 
@@ -302,6 +304,7 @@ class Transport {
   Duration cluster_gap_{};
   Duration gap_{};
   std::optional<int64_t> groups_offset_ms_;
+  bool hides_clock_ = true;
   Duration nearest_{};
   Duration farthest_majority_{};
   absl::flat_hash_map<PeerId, std::unique_ptr<Peer>> peers_;

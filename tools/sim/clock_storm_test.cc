@@ -20,7 +20,7 @@ class ClockStorm : public testing::TestWithParam<uint64_t> {
     Instant held_until{};
   };
 
-  // Groups then log no anchors. That rules out reboots, and writes of several keys.
+  // That rules out writes of several keys.
   static bool is_upgrading(uint64_t seed) { return seed > 1000; }
 
   static ClusterSettings settings(uint64_t seed) {
@@ -84,7 +84,7 @@ class ClockStorm : public testing::TestWithParam<uint64_t> {
       return;
     }
     server.kill();
-    if (random.chance(0.7) && !is_upgrading(GetParam())) server.clock_note.clear();
+    if (random.chance(0.7)) server.clock_note.clear();
     cluster.world().scheduler.after(length, [&server] { server.start(); });
   }
 

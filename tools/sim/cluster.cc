@@ -303,13 +303,13 @@ void Cluster::set_wall_error(Host& host, Duration error) {
 RequestId Cluster::new_request_id() { return client::make_request_id(right_time(), world_.random); }
 
 // A hold may outlast its expiry time by the time that servers' clocks have not measured. With no
-// time daemon that includes the delay of a move, and an outage that is too short to be relabelled.
+// time daemon that includes the round trips by which members are anchored, and an outage that is
+// too short to be relabelled.
 Duration Cluster::excused_lateness(Instant end) const {
-  // A move that is delayed for longer is refused.
-  constexpr Duration kLongestMove = 2s;
+  constexpr Duration kAnchorings = 100ms;
   if (end >= walls_wrong_from_) return Duration::max();
   const bool has_daemon = settings_.time_daemon != MachineClock::Daemon::kNever;
-  Duration lost = has_daemon ? 0s : kLongestMove;
+  Duration lost = has_daemon ? 0s : kAnchorings;
   if (!has_daemon && end >= first_reboot(servers_, replacements_)) {
     lost += settings_.server.home.least_relabelling;
   }
@@ -331,17 +331,25 @@ std::string Cluster::check_history() const {
   }
   const check::Verdict verdict = check::check_history(judged);
   if (!verdict.ok()) return describe(verdict.violations.front(), judged);
-  // A conditional write that succeeds is judged by an end that another call was told, and an outage
-  // that counted as nothing may have moved that since.
-  check::History timed = history_;
-  if (settings_.time_daemon == MachineClock::Daemon::kNever) {
-    const Instant rebooted_at = first_reboot(servers_, replacements_);
+  const auto find_late = [&](const check::History& history, Duration besides) {
+    return find_late_hold(history, settings_.server.home.expiry.grace, [&](Instant end) {
+      return std::min(excused_lateness(end), Duration::max() - besides) + besides;
+    });
+  };
+  if (settings_.time_daemon != MachineClock::Daemon::kNever) return find_late(history_, 0s);
+  // A conditional write that succeeds is judged by an end that another call was told. A move may
+  // have changed that since, by no more than this, and an outage that counted as nothing by any
+  // time.
+  constexpr Duration kLongestMove = 2s;
+  const auto without_conditions_from = [&](Instant from) {
+    check::History timed = history_;
     for (check::Call& call : timed.calls) {
-      if (call.result.ok() && call.end >= rebooted_at) call.if_value.reset();
+      if (call.result.ok() && call.end >= from) call.if_value.reset();
     }
-  }
-  return find_late_hold(timed, settings_.server.home.expiry.grace,
-                        [this](Instant end) { return excused_lateness(end); });
+    return timed;
+  };
+  return find_late(without_conditions_from(Instant::min()), 0s) +
+         find_late(without_conditions_from(first_reboot(servers_, replacements_)), kLongestMove);
 }
 
 }  // namespace roamtree::sim

@@ -150,5 +150,41 @@ TEST_F(DoubtfulTime, NorDoNewMembersWithWrongClocksThatReplaceAll) {
   expect_the_hold_to_end_on_time();
 }
 
+TEST_F(DoubtfulTime, RebootsWithClocksThatAreALittleAheadCostAHoldNothing) {
+  ASSERT_TRUE(hold(30s).ok());
+  // No round trip can then show that the clocks are wrong.
+  for (SimulatedServer& from : cluster.servers()) {
+    for (SimulatedServer& to : cluster.servers()) {
+      cluster.world().fabric.set_lag(from.host(), to.host(), 4ms);
+    }
+  }
+  for (int step = 1; step <= 6; step++) {
+    SimulatedServer& server = cluster.servers()[step % 3];
+    cluster.set_wall_error(server.host(), step * 2ms);
+    restart(server);
+    cluster.wait(4s);
+  }
+  cluster.world().fabric.clear_lags();
+  cluster.wait(hold_ends_at - 5ms - cluster.now());
+  const bool is_sold_again = alice.insert("seat", "bob").ok();
+  ASSERT_LT(cluster.now(), hold_ends_at);
+  EXPECT_FALSE(is_sold_again);
+}
+
+// As after an outage in which they drifted, two votes differ, and no third says which is right.
+TEST_F(DoubtfulTime, AHoldGainsNothingByWhatClocksLostBeforeItWasTaken) {
+  Host& slow = follower(0).host();
+  follower(1).kill();
+  cluster.wait(1500ms);
+  for (int pause = 0; pause < 4; pause++) {
+    freeze_for(cluster, slow, 100ms);
+    cluster.wait(50ms);
+  }
+  ASSERT_TRUE(hold(400ms).ok());
+  const Duration late = -earliness_of(cluster, "seat", hold_ends_at);
+  EXPECT_GE(late / 1ms, 0);
+  EXPECT_LE(late / 1ms, 50);
+}
+
 }  // namespace
 }  // namespace roamtree::sim

@@ -154,7 +154,7 @@ TEST_P(RebootsWithNoTimeDaemon, LengthenAHoldOnlyByTheTimeThatNoMajorityMeasured
   ASSERT_TRUE(cluster.add_client().insert("seat", "alice", {.ttl = 100s}).ok());
   // In a third of the runs a majority is always up.
   const size_t most_at_once = 1 + GetParam() % 3;
-  Duration most_late = 200ms;
+  Duration most_late = 50ms;
   for (int round = 0; round < 5; round++) {
     const size_t count = 1 + random.below(most_at_once);
     const Duration length = reboot(count);

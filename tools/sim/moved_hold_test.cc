@@ -9,6 +9,9 @@ namespace {
 
 using Daemon = MachineClock::Daemon;
 
+// An offer and a round trip on a healthy network, and what the source allows for drift.
+constexpr auto kMoveDoubt = 10ms;
+
 class MovedHold : public testing::TestWithParam<Daemon> {
  protected:
   void SetUp() override {
@@ -77,11 +80,40 @@ TEST_P(MovedHold, NorLateInOneThatIsBehind) {
   expect_the_end(60ms);
 }
 
-TEST_P(MovedHold, KeepsItsExpiryTimeBetweenGroupsThatAgree) {
+TEST_P(MovedHold, GainsOnlyTheDoubtOfTheMoveBetweenGroupsThatAgree) {
   hold();
-  const std::optional<WallTime> end = alice.get("x hold").expires_at;
+  const WallTime end = alice.get("x hold").expires_at.value_or(WallTime());
   ASSERT_EQ(cluster.move({"x", "y"}, target), "");
-  EXPECT_EQ(alice.get("x hold").expires_at, end);
+  const Duration gain = alice.get("x hold").expires_at.value_or(WallTime()) - end;
+  EXPECT_GE(gain / 1ms, 0);
+  EXPECT_LE(gain / 1ms, GetParam() == Daemon::kNever ? kMoveDoubt / 1ms : 0);
+}
+
+TEST_P(MovedHold, KeepsADistantExpiryTimeBetweenGroupsThatAgree) {
+  hold(1h);
+  const std::optional<WallTime> end = alice.get("x hold").expires_at;
+  for (const GroupId group : {target, source, target}) {
+    ASSERT_EQ(cluster.move({"x", "y"}, group), "");
+    EXPECT_EQ(alice.get("x hold").expires_at, end);
+  }
+}
+
+// The source's members are paused with all their clocks, so their wall clocks hide the difference.
+TEST_P(MovedHold, LosesNothingToWallClocksThatAreALittleWrong) {
+  for (const uint64_t id : cluster.listing_of(source).members()) {
+    Host& host = cluster.server(PeerId{id}).host();
+    freeze_for(cluster, host, 12ms);
+    cluster.set_wall_error(host, -12ms);
+  }
+  cluster.wait(3s);
+  const Instant distant_end = cluster.now() + 65s;
+  ASSERT_TRUE(alice.insert("x distant", "alice", {.ttl = 65s}).ok());
+  hold();
+  ASSERT_EQ(cluster.move({"x", "y"}, target), "");
+  EXPECT_LE(earliness_of(cluster, "x hold", ends_at) / 1ms, 0);
+  const Duration late = -earliness_of(cluster, "x distant", distant_end);
+  EXPECT_GE(late / 1ms, 0);
+  EXPECT_LE(late / 1ms, 30);
 }
 
 // The offer reaches the target's home before any word of the time that it has missed.
@@ -127,7 +159,7 @@ TEST_P(MovedHold, NorBesideAPausedAndASilentMember) {
 }
 
 // The target's wall clocks are 15 ms ahead, and its time is 300 ms behind.
-TEST_P(MovedHold, LosesNoMoreOverManyMovesThanOverOne) {
+TEST_P(MovedHold, LosesNothingOverManyMoves) {
   const std::vector<Host*> hosts = only_in(target, source);
   for (Host* host : hosts) host->freeze();
   cluster.wait(300ms);
@@ -135,13 +167,17 @@ TEST_P(MovedHold, LosesNoMoreOverManyMovesThanOverOne) {
   for (Host* host : hosts) cluster.set_wall_error(*host, 15ms);
   cluster.wait(3s);
   hold(60s);
+  Duration moving = 0s;
   for (int round = 0; round < 40; round++) {
     for (const GroupId group : {target, source}) {
       cluster.wait(200ms);
       ASSERT_EQ(cluster.move({"x", "y"}, group), "");
+      moving += kMoveDoubt;
     }
   }
-  EXPECT_LE(earliness_of(cluster, "x hold", ends_at) / 1ms, 20);
+  const Duration late = -earliness_of(cluster, "x hold", ends_at);
+  EXPECT_GE(late / 1ms, 0);
+  EXPECT_LE(late / 1ms, moving / 1ms);
 }
 
 // The write is decided in the group that is ahead, and its intent moves there unresolved.

@@ -1,7 +1,6 @@
-// Stories of holds during an upgrade, while groups cannot log anchors yet.
+// Stories of holds during an upgrade, while an older program might still lead a group.
 #include <gtest/gtest.h>
 
-#include "base/known_issue.h"
 #include "sim/time_story.h"
 
 namespace roamtree::sim {
@@ -105,7 +104,7 @@ TEST_F(TimeInAnUpgrade, NorDoesAMachineThatWasPausedDuringAReboot) {
   paused.resume();
   cluster.wait(1s);
   cluster.servers()[1].start();
-  expect_the_hold_to_end_on_time();
+  expect_the_hold_to_end_on_time(/*unmeasured=*/15s);
 }
 
 TEST_F(TimeInAnUpgrade, AJumpIsFollowedOnceTheUpgradeIsFinished) {
@@ -124,17 +123,96 @@ TEST_F(TimeInAnUpgrade, AJumpIsFollowedOnceTheUpgradeIsFinished) {
   expect_the_hold_to_end_on_time();
 }
 
-// With every offset at zero, nothing tells their steady clocks from right ones.
-TEST_F(TimeInAnUpgrade, KnownIssueAHoldOutlastsTwoRebootsWithWrongClocks) {
+TEST_F(TimeInAnUpgrade, AHoldOutlastsTwoRebootsWithWrongClocks) {
   ASSERT_TRUE(hold(1h).ok());
   set_clocks(2h);
   for (const size_t number : {1, 2}) {
     restart(cluster.servers()[number]);
     cluster.wait(4s);
   }
-  const Result found = alice.get("seat");
-  ASSERT_NE(found.outcome, Outcome::kRefused);
-  EXPECT_KNOWN_ISSUE("a-jump-ends-holds-during-an-upgrade", found.value == "alice");
+  EXPECT_EQ(alice.get("seat").value, "alice");
+}
+
+TEST_F(TimeInAnUpgrade, AndAPowerCutInAJump) {
+  ASSERT_TRUE(hold(30s).ok());
+  set_clocks(1h);
+  cluster.wait(1s);
+  for (SimulatedServer& server : cluster.servers()) server.cut_power();
+  for (SimulatedServer& server : cluster.servers()) server.start();
+  cluster.wait(8s);
+  EXPECT_EQ(alice.get("seat").value, "alice");
+  expect_the_hold_to_end_on_time(kRestart);
+  ASSERT_TRUE(hold(2s).ok());
+  expect_the_hold_to_end_on_time();
+}
+
+TEST_F(TimeInAnUpgrade, AndRebootsInTurnAfterACorrection) {
+  ASSERT_TRUE(hold(3 * kJumpWait).ok());
+  cluster.skip_ahead(1h);
+  for (const size_t number : {1, 2, 1}) {
+    cluster.wait(4s);
+    cluster.world().fabric.set_lag(cluster.servers()[3 - number].host(),
+                                   cluster.servers()[number].host(), 40ms);
+    restart(cluster.servers()[number]);
+    cluster.wait(1s);
+    cluster.world().fabric.clear_lags();
+  }
+  // At the last reboot, the one clock that never jumped is too far behind to measure anything.
+  expect_the_hold_to_end_on_time(kRestart);
+}
+
+// Its right clock sides with the one member that was never paused.
+TEST_F(TimeInAnUpgrade, AndOneRebootAfterTwoPauses) {
+  for (const size_t number : {0, 1}) {
+    freeze_for(cluster, cluster.servers()[number].host(), 5s);
+    cluster.wait(3s);
+  }
+  ASSERT_TRUE(hold(20s).ok());
+  restart(cluster.servers()[0]);
+  expect_the_hold_to_end_on_time();
+}
+
+class TimeInAnUpgradeOfMany : public testing::Test {
+ protected:
+  static ClusterSettings eight() {
+    ClusterSettings settings{.servers = 8, .server = {.home = {.jump_wait = 3s}}};
+    settings.server.control_plane.feature_level = kOldestFeatureLevel;
+    return settings;
+  }
+  void SetUp() override {
+    found(cluster);
+    cluster.wait(2s);
+    ASSERT_TRUE(cluster.add_client().insert("seat", "alice", {.ttl = 10min}).ok());
+    const auto listing = cluster.listing_of(cluster.owner_of("seat"));
+    for (const uint64_t id : listing.members()) members.push_back(&cluster.server(PeerId{id}));
+    cluster.skip_ahead(1h);
+    cluster.wait(8s);
+  }
+  void reboot(SimulatedServer& server) {
+    server.kill();
+    server.clock_note.clear();
+    server.start();
+    cluster.wait(4s);
+  }
+
+  Cluster cluster{eight()};
+  std::vector<SimulatedServer*> members;
+};
+
+TEST_F(TimeInAnUpgradeOfMany, MembersThatRebootInTurnFollowNoJumpThatEndsTheirHold) {
+  for (SimulatedServer* server : members) reboot(*server);
+  EXPECT_EQ(cluster.add_client().get("seat").value, "alice");
+}
+
+TEST_F(TimeInAnUpgradeOfMany, NorDoThoseThatARepairBrings) {
+  for (SimulatedServer& server : cluster.servers()) {
+    if (std::ranges::count(members, &server) == 0) reboot(server);
+  }
+  for (const size_t number : {0, 1}) {
+    members[number]->kill();
+    cluster.wait(40s);
+  }
+  EXPECT_EQ(cluster.add_client().insert("seat", "bob").value, "alice");
 }
 
 }  // namespace

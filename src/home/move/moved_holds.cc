@@ -1,24 +1,27 @@
 #include "home/move/moved_holds.h"
 
 #include <algorithm>
-#include <cstdlib>
 
 #include "base/probes.h"
-#include "home/anchoring.h"
 
 namespace roamtree::home {
 namespace {
 
-// How far wall clocks are ahead of the latest time that the group may come to go by. That is its
-// latest vote, or after an outage the time that its logged lead gives.
-int64_t least_wall_lead_ms(const Leadership& leadership, bool only_synchronised) {
+// A write that meets a hold as it ends waits for what is owed. A read's grace is longer.
+constexpr int64_t kMostOwedMs = 50;
+// Holds that end sooner are shifted, so that a group of brief holds never waits.
+constexpr uint64_t kDistantMs = 60'000;
+
+// How far synchronised clocks are ahead of the latest time that the group may come to go by. That
+// is its latest vote, or after an outage the time that its logged lead gives.
+int64_t least_wall_lead_ms(const Leadership& leadership) {
   const pb::Timekeeping* logged = leadership.group().time().timekeeping();
   const bool has_lead = logged != nullptr && logged->has_synchronised_lead_ms();
   int64_t least_ms = has_lead ? logged->synchronised_lead_ms() : net::kFarthestMs;
   const HeardMembers heard = leadership.clocks().heard();
   const Votes votes = leadership.clocks().votes_of(heard);
   for (const Votes::Vote& vote : votes.all()) {
-    if (only_synchronised && !vote.clock->stamp.is_synchronised) continue;
+    if (!vote.clock->stamp.is_synchronised) continue;
     least_ms = std::min(least_ms, vote.wall_lead_ms());
   }
   return least_ms;
@@ -28,37 +31,42 @@ int64_t least_wall_lead_ms(const Leadership& leadership, bool only_synchronised)
 
 pb::PresentTime present_time_of(const Leadership& source) {
   pb::PresentTime present;
-  present.set_earliest_ms(source.time_ms());
+  const uint64_t owed_ms = source.group().hold_shift().owed_ms(source.time_ms());
+  present.set_earliest_ms(source.time_ms() - owed_ms);
   const HeardMembers heard = source.clocks().heard();
   const Votes votes = source.clocks().votes_of(heard);
   if (!votes.has_majority()) return present;
   const std::optional<int64_t> synchronised_ms = votes.synchronised_lead_ms();
-  present.set_wall_lead_ms(synchronised_ms.value_or(votes.wall_lead_ms()));
+  present.set_wall_lead_ms(synchronised_ms.value_or(votes.wall_lead_ms()) +
+                           static_cast<int64_t>(owed_ms));
   present.set_is_synchronised(synchronised_ms.has_value());
   return present;
 }
 
-std::optional<int64_t> shift_for(const pb::PresentTime& source, Leadership& target, Duration age) {
+std::optional<int64_t> shift_for(const pb::PresentTime& source, Leadership& target) {
   const std::optional<uint64_t> start_ms = target.hold_start_ms();
   if (!start_ms) return std::nullopt;
   if (planted(Bug::kMoveHoldsUnshifted)) return 0;
   // The last stamp may be beyond every vote, if it was reckoned over members that were paused.
   const auto beyond_ms = static_cast<int64_t>(std::max(target.time_ms(), *start_ms) - *start_ms);
   // A time is rounded down, so the target's may be a millisecond further on.
-  const int64_t safe_ms = static_cast<int64_t>(*start_ms) + 1 - age / 1ms -
-                          static_cast<int64_t>(std::min(source.earliest_ms(), kLatestExpiryMs));
-  const bool is_synchronised = present_time_of(target).is_synchronised();
-  const int64_t by_walls_ms =
-      std::clamp<int64_t>(source.wall_lead_ms(), -net::kFarthestMs, net::kFarthestMs) -
-      least_wall_lead_ms(target, is_synchronised);
-  // Wall clocks decide in both directions alike, so that their errors cancel over many moves.
-  const bool are_synchronised = source.is_synchronised() && is_synchronised;
-  const bool goes_by_walls = prefers_wall_clocks(std::abs(safe_ms - by_walls_ms), are_synchronised);
-  const int64_t shift_ms = (goes_by_walls ? by_walls_ms : safe_ms) + beyond_ms;
+  int64_t shift_ms = static_cast<int64_t>(*start_ms) + 1 -
+                     static_cast<int64_t>(std::min(source.earliest_ms(), kLatestExpiryMs));
+  if (source.is_synchronised() && present_time_of(target).is_synchronised()) {
+    shift_ms = std::clamp<int64_t>(source.wall_lead_ms(), -net::kFarthestMs, net::kFarthestMs) -
+               least_wall_lead_ms(target);
+  }
+  shift_ms += beyond_ms;
   // An end that is a moment too late is not worth changing.
   if (shift_ms <= 0 && shift_ms >= -kClockToleranceMs) return 0;
   RT_REACHED("time: a move shifted its holds");
   return shift_ms;
+}
+
+void apply_shift(int64_t shift_ms, const Leadership& target, pb::Slice& offer) {
+  const bool may_owe =
+      target.group().level() >= kOwedTime && shift_ms > 0 && shift_ms <= kMostOwedMs;
+  group::shift_holds(offer, shift_ms, may_owe ? target.time_ms() + kDistantMs : UINT64_MAX);
 }
 
 }  // namespace roamtree::home

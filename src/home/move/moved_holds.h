@@ -12,8 +12,10 @@ namespace roamtree::home {
 // What the source's home states with an offer.
 pb::PresentTime present_time_of(const Leadership& source);
 
-// What the target must add to the ends of the offer's holds. The offer came `age` ago, and a
-// majority has spoken since. Empty if the target may not date a hold yet.
-std::optional<int64_t> shift_for(const pb::PresentTime& source, Leadership& target, Duration age);
+// What the target must add to the ends of the offer's holds. A majority must have spoken since the
+// offer came. Empty if the target may not date a hold yet.
+std::optional<int64_t> shift_for(const pb::PresentTime& source, Leadership& target);
+// Adds it, or has the target owe it.
+void apply_shift(int64_t shift_ms, const Leadership& target, pb::Slice& offer);
 
 }  // namespace roamtree::home

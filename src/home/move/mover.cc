@@ -219,6 +219,7 @@ void Mover::offer(GroupId target, Move& move, Instant now) {
   const size_t bytes = std::max(packed->slice.ByteSizeLong(), kUsualOfferBytes);
   pb::MoveMessage& message = ask(target, move, now);
   *message.mutable_offer() = std::move(packed->slice);
+  leadership_.reread_clocks();
   *message.mutable_present() = present_time_of(leadership_);
   move.ask_at += kTimePerFurtherByte * static_cast<int64_t>(bytes - kUsualOfferBytes);
 }

@@ -108,8 +108,7 @@ void Receiver::receive_offer(const ReturnPath& path, pb::MoveMessage& message) {
   if (waiting != offers_.end() && waiting->second.slice.number() >= slice.number()) return;
   // Release 0.4.0 states only its latest stamp.
   if (!message.has_present()) message.mutable_present()->set_earliest_ms(slice.time_ms());
-  offers_[source] = {path, std::move(slice), message.present(), clock_.now(),
-                     leadership_.take_read_ticket()};
+  offers_[source] = {path, std::move(slice), message.present(), leadership_.take_read_ticket()};
 }
 
 // Returns false if the offer must wait.
@@ -117,11 +116,10 @@ bool Receiver::adopt_holds(Offer& offer) {
   if (leadership_.group().is_frozen() || !is_new(offer.path, offer.slice.number())) return true;
   if (leadership_.confirmed_reads() < offer.ticket) return false;
   leadership_.reread_clocks();
-  const Duration age = clock_.now() - offer.came_at;
-  const std::optional<int64_t> shift_ms = shift_for(offer.present, leadership_, age);
+  const std::optional<int64_t> shift_ms = shift_for(offer.present, leadership_);
   if (!shift_ms) return false;
   const bool refuses = std::abs(*shift_ms) > kMostDisagreementMs;
-  if (!refuses) group::shift_holds(offer.slice, *shift_ms);
+  if (!refuses) apply_shift(*shift_ms, leadership_, offer.slice);
   adopt(offer.path, offer.slice, refuses);
   return true;
 }

@@ -17,12 +17,8 @@ namespace roamtree::home {
 class Receiver {
  public:
   Receiver(Leadership& leadership, MoveChannel& move_channel, const Mover& mover,
-           balance::LoadMeter& meter, const Clock& clock)
-      : leadership_(leadership),
-        move_channel_(move_channel),
-        mover_(mover),
-        meter_(meter),
-        clock_(clock) {}
+           balance::LoadMeter& meter)
+      : leadership_(leadership), move_channel_(move_channel), mover_(mover), meter_(meter) {}
 
   // May take bytes out of the message.
   void receive(PeerId from, pb::MoveMessage& message);
@@ -38,7 +34,6 @@ class Receiver {
     ReturnPath path;
     pb::Slice slice;
     pb::PresentTime present;
-    Instant came_at;
     raft::ReadTicket ticket;
   };
   struct Recording {
@@ -59,7 +54,6 @@ class Receiver {
   MoveChannel& move_channel_;
   const Mover& mover_;
   balance::LoadMeter& meter_;
-  const Clock& clock_;
 
   // By source.
   std::map<GroupId, Offer> offers_;
