@@ -286,13 +286,24 @@ void step(int64_t time) {
   return dice < 90 ? send({"get", key_at(i | 2)}) : dice < 99.8 ? scan(i) : change(i | 2);
 }
 
+// The ID of the write that is waiting on each of the probe's keys.
+std::map<string, string> probing;
+
+// A write that is in doubt may wait though its range is served. So each second another is sent, to
+// a key just after it.
+void probe_beside(const string& key, const string& id, char second) {
+  if (stopping || probing[key] != id || second > '9') return;
+  if (second != '0')
+    send({.op = "put", .key = key + second, .id = fresh_id(), .timeout = 10'000'000});
+  after(1000, [=] { probe_beside(key, id, second + 1); });
+}
+
 // A user with the default timeout, who writes and reads one key in turn.
 void probe(const string& key, bool writes) {
-  if (!stopping)
-    send({.op = writes ? "put" : "get",
-          .key = key,
-          .id = writes ? fresh_id() : "-",
-          .timeout = 10'000'000});
+  if (stopping) return;
+  const string id = probing[key] = writes ? fresh_id() : "-";
+  send({.op = writes ? "put" : "get", .key = key, .id = id, .timeout = 10'000'000});
+  if (writes) probe_beside(key, id, '0');
 }
 
 void finish(Call c, const Result& r) {
@@ -306,6 +317,7 @@ void finish(Call c, const Result& r) {
       after(200 + below(2500), [row] { write({"erase", row.key}, false); });
   }
   if (c.op == "scan" || c.op == "load" || hushed) return;
+  if (c.key.size() == 9 && c.key[7] == '!') return;
   if (c.key.back() == '!') return after(50 + below(50), [c] { probe(c.key, c.op == "get"); });
   const bool is_definite = r.outcome <= Outcome::kNo, is_once = c.key.size() > 7;
   if (is_definite && !is_once) {
