@@ -293,13 +293,14 @@ def test_a_lasting_jump_in_the_middle_of_an_upgrade_ends_no_hold(new_fleet, upgr
 
 @pytest.mark.parametrize("is_home", [True, False])
 def test_one_reboot_into_the_new_program_ends_no_hold(new_fleet, is_home):
-    """Two clocks have been set back, and the reboot puts one of them right."""
+    """Two clocks are set back while the third is away, and the reboot puts one of them right."""
     hold_s = 12
     fleet = new_fleet(3, {"--clock-jump-wait": 1}, program=OLD)
     fleet("put", "plain", "alice", *PATIENTLY)
     home = fleet.home_of("seat")
-    slow, third = (server for server in fleet.servers if server is not home)
-    rebooted = home if is_home else third
+    away, follower = (server for server in fleet.servers if server is not home)
+    rebooted, slow = (home, follower) if is_home else (follower, home)
+    away.pause()
     for server in slow, rebooted:
         server.set_dials(wall_error_s=-6)
     wait_until(lambda: all("followed again" in server.log() for server in (slow, rebooted)))
@@ -312,6 +313,7 @@ def test_one_reboot_into_the_new_program_ends_no_hold(new_fleet, is_home):
     rebooted.set_dials(wall_error_s=0)
     rebooted.program = NEW
     rebooted.start()
+    away.resume()
     wait_until(lambda: fleet("insert", "seat", "bob", expect=None).returncode == DONE)
     assert time.monotonic() - began >= hold_s
 
