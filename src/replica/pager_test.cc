@@ -86,6 +86,19 @@ class PagerTest : public ::testing::Test {
   Pager pager{cache, store, {}, [this](const store::Status& status) { error = status; }};
 };
 
+TEST_F(PagerTest, ACacheThatFingerprintsHelpToFillReadsAtOnce) {
+  NodeCache shared(64 << 10);
+  shared.set_stored_nodes(500);
+  Pager large(shared, store, {}, nullptr);
+  for (uint64_t id = 1; id <= 500; ++id) large.commit({.written = {node_holding(NodeId{id}, "v")}});
+  store.checkpoint(large.freeze(), nullptr);
+  large.checkpointed();
+  shared.end_turn(now);
+  ASSERT_EQ(large.peek(kA), nullptr);
+  store.cached = true;
+  EXPECT_NE(large.get(kA), nullptr);
+}
+
 TEST_F(PagerTest, ANodeChangedDuringItsCheckpointStaysUntilTheNext) {
   write(kA, "frozen");
   store.checkpoint(pager.freeze(), nullptr);

@@ -28,7 +28,7 @@ thread_local GentleSync* current = nullptr;
 
 }  // namespace
 
-GentleSync::GentleSync(const std::atomic<bool>* can_wait) : can_wait_(can_wait) { current = this; }
+GentleSync::GentleSync() { current = this; }
 GentleSync::~GentleSync() { current = nullptr; }
 
 void GentleSync::note_write(off_t offset, ssize_t bytes) {
@@ -52,7 +52,7 @@ bool GentleSync::write_out(int file) {
     if (::sync_file_range(file, step.begin, step.end - step.begin, kWriteAndWait) != 0) {
       return errno == ENOSYS || errno == EPERM;
     }
-    if (can_wait_ == nullptr || !*can_wait_) continue;
+    if (!work_can_wait()) continue;
     const std::chrono::nanoseconds took = std::chrono::steady_clock::now() - began;
     std::this_thread::sleep_for(std::min(kRestPerStep * took, kLongestRest));
   }

@@ -8,19 +8,17 @@
 
 #include <sys/types.h>
 
-#include <atomic>
 #include <cstddef>
 #include <vector>
 
 namespace roamtree::store {
 
 // While one exists, its thread's writes are noted, and its sync sends them to the disk a few at a
-// time. They must all be to one file.
+// time. They must all be to one file. If the work can wait (workers.h), the sync rests between its
+// steps: the longer, the busier the disk.
 class GentleSync {
  public:
-  // While the flag, which may be null, is true, the sync rests between its steps: the longer, the
-  // busier the disk.
-  explicit GentleSync(const std::atomic<bool>* can_wait);
+  GentleSync();
   GentleSync(const GentleSync&) = delete;
   GentleSync& operator=(const GentleSync&) = delete;
   ~GentleSync();
@@ -39,7 +37,6 @@ class GentleSync {
     size_t writes = 0;
   };
 
-  const std::atomic<bool>* const can_wait_;
   bool has_begun_sync_ = false;
   std::vector<Step> steps_;
 };

@@ -132,6 +132,7 @@ Result<Checkpoint> NodeFile::commit(const Changes& changes, bool with_spare_reco
 }
 
 Result<Checkpoint> NodeFile::commit_if_room(const Changes& changes, bool with_spare_record) {
+  const Patience patience(changes.can_wait.get());
   for (const auto& held : copies_) {
     if (const std::shared_ptr<Copy> copy = held.lock()) copy->preserve(changes);
   }
@@ -190,7 +191,7 @@ Status NodeFile::write(const Changes& changes, bool with_spare_record) {
   const std::string_view flaw =
       record_keys_.empty() ? "" : lmdb::audit_ahead_of(edits, lmdb_.file());
   if (!flaw.empty()) return damaged(flaw);
-  GentleSync gentle(changes.can_wait.get());
+  GentleSync gentle;
   Status status = lmdb_status(make(edits), "write", path_);
   if (status.ok()) record_keys_ = keys_of(record);
   // Until its sync, a commit has written only to pages that the last one does not use.

@@ -10,21 +10,28 @@
 #include <chrono>
 #include <cstdint>
 
+#include "base/clock.h"
+
 namespace roamtree::store {
 namespace {
 
 // Since Linux 6.12, a waking thread preempts one with a longer slice. This is the least allowed.
 constexpr uint64_t kSliceNs = 100'000;
-// A tenth of a contended core: checkpoints go on, however busy the loop is.
-constexpr int kBackgroundNiceness = 10;
+// A third of a contended core. With a tenth, checkpoints fell behind scattered writes, which then
+// waited for seconds.
+constexpr int kBackgroundNiceness = 3;
 constexpr int kNicest = 19;
-// A background thread sleeps after running for this long. Each sleep costs it about 10 us of CPU.
-constexpr std::chrono::microseconds kLongestRun{400};
-// The kernel's timer slack adds 50 us to this.
-constexpr std::chrono::microseconds kRest{10};
+// A background thread sleeps after running for about this long. Each sleep costs it 10 us of CPU.
+constexpr Duration kUsualRun = 400us;
+constexpr Duration kLongestRun = 2ms;
+// The kernel's timer slack adds 50 us to the first. The second leaves the loop four fifths of the
+// core.
+constexpr Duration kShortRest = 10us;
+constexpr Duration kLongRest = 1600us;
 
 thread_local bool is_background = false;
-thread_local std::chrono::steady_clock::time_point rested_at;
+thread_local const std::atomic<bool>* patience = nullptr;
+thread_local std::chrono::steady_clock::time_point rest_at;
 
 // The argument of sched_setattr(2), which Debian 12's C library does not declare.
 struct Attributes {
@@ -54,10 +61,21 @@ void set_thread_priority(ThreadPriority priority) {
 
 }  // namespace
 
+Patience::Patience(const std::atomic<bool>* can_wait) { patience = can_wait; }
+Patience::~Patience() { patience = nullptr; }
+
+bool work_can_wait() { return patience != nullptr && *patience; }
+
 void give_way() {
-  if (!is_background || std::chrono::steady_clock::now() < rested_at + kLongestRun) return;
-  std::this_thread::sleep_for(kRest);
-  rested_at = std::chrono::steady_clock::now();
+  if (!is_background) return;
+  const auto began = std::chrono::steady_clock::now();
+  if (began < rest_at) return;
+  const bool can_wait = work_can_wait();
+  std::this_thread::sleep_for(can_wait ? kLongRest : kShortRest);
+  const auto now = std::chrono::steady_clock::now();
+  // A loop that never sleeps hands the core back only at a tick. Urgent work then runs for longer.
+  rest_at =
+      now + std::clamp<Duration>((now - began) / 2, kUsualRun, can_wait ? kUsualRun : kLongestRun);
 }
 
 Workers::~Workers() {

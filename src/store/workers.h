@@ -34,6 +34,17 @@ enum class ThreadPriority {
 // (journal/late-seconds.md).
 void give_way();
 
+// While one exists and its flag is true, the thread's work can wait, and so rests for longer. The
+// flag may be null.
+class Patience {
+ public:
+  explicit Patience(const std::atomic<bool>* can_wait);
+  Patience(const Patience&) = delete;
+  Patience& operator=(const Patience&) = delete;
+  ~Patience();
+};
+bool work_can_wait();
+
 // A thread pool. Its queues have no bound of their own: each caller bounds its pending calls.
 class Workers {
  public:
