@@ -13,8 +13,9 @@ as_root() { if ((EUID == 0)); then "$@"; else sudo "$@"; fi; }
 # Debian starts these when they are installed, and at every boot. The scripts want only their
 # programs, and Redis would take the gateway's port.
 turn_off_service_of() {
-  [[ $1 =~ ^(etcd-server|redis-server|prometheus)$ ]] && command -v systemctl >/dev/null || return 0
+  [[ $1 =~ ^(etcd-server|redis-server|prometheus|postgresql-15)$ ]] && command -v systemctl >/dev/null || return 0
   local unit=${1/etcd-server/etcd}
+  unit=${unit%-15}
   as_root systemctl --quiet disable "$unit"
   [[ ! -d /run/systemd/system ]] || as_root systemctl stop "$unit"
 }

@@ -16,6 +16,14 @@ struct Holds {
   uint64_t until_s = 0;
 };
 
+struct Buying {
+  // "best" for the first four seats that are free in an event, or "chosen" for four at random.
+  std::string seats = "best";
+  uint32_t events = 1;
+  uint32_t buyers = 100;
+};
+
+int buy(const Settings& settings, const Buying& buying);
 int hold(const Settings& settings, const Holds& holds);
 int load(const Settings& settings);
 int count(const Settings& settings);

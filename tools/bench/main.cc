@@ -34,7 +34,7 @@ Policy policy_named(const std::string& name) {
   return *policy;
 }
 
-void add_index_options(CLI::App& app, Settings& settings) {
+void add_common_options(CLI::App& app, Settings& settings) {
   // Commands that were not given read the environment too, and must not undo this one's flag.
   const auto set_if_given = [&app]<typename Value>(Value& setting) {
     return [&app, &setting](const Value& value) {
@@ -49,6 +49,17 @@ void add_index_options(CLI::App& app, Settings& settings) {
   app.add_option_function<std::string>("--credentials", set_if_given(settings.client.credentials),
                                        "For TLS. Only an operator's can count the servers' costs")
       ->envname("ROAMTREE_CREDENTIALS");
+  app.add_option_function<double>(
+         "--timeout", [&](double seconds) { settings.client.timeout = from_seconds(seconds); },
+         "Seconds until an operation fails [10]")
+      ->check(CLI::Range(0.001, 3600.0));
+  // For scripts and for `report`; off because people read text. There is no gain to measure, and no
+  // journal entry.
+  app.add_flag("--json", settings.json, "Print one JSON object");
+}
+
+void add_index_options(CLI::App& app, Settings& settings) {
+  add_common_options(app, settings);
   app.add_option("--system", settings.system, "What runs there")
       ->check(CLI::IsMember(system_names()));
   std::vector<std::string> workloads = workload_names();
@@ -66,13 +77,6 @@ void add_index_options(CLI::App& app, Settings& settings) {
   app.add_option_function<std::string>(
       "--part", [&](const std::string& text) { settings.part = parse_part(text); },
       "I/OF: this machine's share, counted from zero");
-  app.add_option_function<double>(
-         "--timeout", [&](double seconds) { settings.client.timeout = from_seconds(seconds); },
-         "Seconds until an operation fails [10]")
-      ->check(CLI::Range(0.001, 3600.0));
-  // For scripts and for `report`; off because people read text. There is no gain to measure, and no
-  // journal entry.
-  app.add_flag("--json", settings.json, "Print one JSON object");
 }
 
 void add_run_options(CLI::App& app, Settings& settings) {
@@ -147,6 +151,16 @@ void add_run_options(CLI::App& app, Settings& settings) {
       ->check(CLI::Range(0.0, 1.0));
 }
 
+void add_buy_options(CLI::App& app, Settings& settings, Buying& buying) {
+  add_common_options(app, settings);
+  app.add_option("--seats", buying.seats, "The first four that are free, or four at random")
+      ->check(CLI::IsMember({"best", "chosen"}));
+  app.add_option("--events", buying.events, "How many are on sale")->check(CLI::Range(1, 100'000));
+  app.add_option("--buyers", buying.buyers)->check(CLI::Range(1, 100'000));
+  app.add_option("--seconds", settings.seconds)->check(CLI::Range(1, 3600));
+  app.add_option("--warmup", settings.warmup_seconds)->check(CLI::Range(0.0, 60.0));
+}
+
 void add_hold_options(CLI::App& app, Holds& holds) {
   app.add_option("--holds", holds.count, "How many");
   app.add_option("--spread", holds.spread, "Over this share of the index; 0 puts them side by side")
@@ -212,6 +226,9 @@ int dispatch(int argc, char** argv) {
   add_run_options(*running, settings);
   Holds holds;
   add_hold_options(*holding, holds);
+  Buying buying;
+  CLI::App* selling = app.add_subcommand("buy", "Buy four seats with an order, in a closed loop");
+  add_buy_options(*selling, settings, buying);
   std::vector<uint64_t> shapes;
   CLI::App* describing = app.add_subcommand("shapes", "Describe shapes of the random workload");
   describing->add_option("NUMBER", shapes)->required();
@@ -227,6 +244,7 @@ int dispatch(int argc, char** argv) {
     return app.exit(error) == 0 ? 0 : static_cast<int>(Outcome::kBadInput);
   }
 
+  if (*selling) return buy(settings, buying);
   if (*describing) return describe_shapes(shapes);
   if (*reporting) return report(paths, plot_directory, settings.json);
   const CLI::App& command = *app.get_subcommands().front();
