@@ -88,6 +88,11 @@ inline constexpr FeatureLevel kCarefulLoads{4};
 // A write may have several steps, and leave intents in other groups (home/atomic/coordinator.h).
 inline constexpr FeatureLevel kAtomicWrites{4};
 
+// Such a write changes several rows in place (group/row_edits.h), and one write may resolve several
+// intents (home/atomic/resolver.h).
+inline constexpr FeatureLevel kStepsInPlace{5};
+inline constexpr FeatureLevel kSharedResolutions{5};
+
 // Count, and the operations that travel from home to home (walk/travel.h).
 inline constexpr FeatureLevel kTravel{4};
 

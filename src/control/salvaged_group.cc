@@ -288,7 +288,9 @@ void SalvagedGroup::commit(const tree::Changes& changes) {
   for (const tree::NodeRef& node : changes.written) changed_[node->id()] = node;
   for (const NodeId id : changes.freed) changed_.erase(id);
   for (const tree::LeafChange& change : changes.in_place) {
-    change.apply_to(changed_[change.leaf] = std::move(pinned_.at(change.leaf)));
+    tree::NodeRef& leaf = pinned_.at(change.leaf);
+    change.apply_to(leaf);
+    changed_[change.leaf] = leaf;
   }
   state_.set_next_node(changes.counters.next_node);
   state_.set_next_version(changes.counters.next_version);

@@ -1,5 +1,7 @@
 #include "group/row_edits.h"
 
+#include <algorithm>
+
 #include "base/work.h"
 
 namespace roamtree::group {
@@ -10,32 +12,72 @@ void RowEdits::clear() {
   copies_.clear();
 }
 
-bool RowEdits::stage(tree::Edit& edit) {
+bool RowEdits::stage(tree::Edit& edit, FeatureLevel level) {
   for (const auto& [owned, range, now_ms] : erasures_) {
     if (!edit.erase_range(copy_of(*owned), range, now_ms)) return false;
   }
   note_work(Work::kLeafChange, changes_.size());
-  for (const auto& [owned, change] : changes_) edit.note(change);
-  if (changes_.size() == 1 && erasures_.empty() && stage_in_place(edit)) return true;
-  for (const auto& [owned, change] : changes_) {
-    tree::Branch& branch = copy_of(*owned);
-    const bool is_put = change.kind == tree::RowChange::Kind::kPut;
-    if (!(is_put ? edit.put(branch, change.row) : edit.erase(branch, change.row.key))) return false;
+  for (const Change& change : changes_) edit.note(change.of_row);
+  const bool may_be_in_place =
+      erasures_.empty() && (changes_.size() == 1 || level >= kStepsInPlace);
+  return may_be_in_place ? stage_in_place(edit) : stage_by_copying(edit, changes_);
+}
+
+bool RowEdits::stage_in_place(tree::Edit& edit) {
+  std::ranges::sort(changes_, std::greater{},
+                    [](const Change& change) { return change.of_row.row.key; });
+  make_splices();
+  for (size_t first = 0, count = 0; first < changes_.size(); first += count) {
+    const Change& change = changes_[first];
+    count = 1;
+    while (first + count < changes_.size() && changes_[first + count].leaf == change.leaf) count++;
+    if (!edit.fit_in_place(change.owned->branch, *change.leaf,
+                           std::span(splices_).subspan(first, count)) &&
+        !stage_by_copying(edit, std::span(changes_).subspan(first, count))) {
+      return false;
+    }
+  }
+  // A split or a merge may have rewritten the leaves beside it. A descent that finds a node missing
+  // must not decide anything, since replicas have different nodes in memory.
+  for (const Change& change : std::span(changes_).first(copies_.empty() ? 0 : changes_.size())) {
+    if (change.leaf == nullptr) continue;
+    const tree::Node* leaf = tree::descend(edit, copy_of(*change.owned), {change.of_row.row.key});
+    if (leaf != change.leaf) return leaf != nullptr && stage_by_copying(edit, changes_);
+  }
+  for (size_t index = 0; index < changes_.size(); index++) {
+    if (changes_[index].leaf != nullptr) edit.add_in_place(*changes_[index].leaf, splices_[index]);
   }
   return true;
 }
 
-bool RowEdits::stage_in_place(tree::Edit& edit) {
-  const auto& [owned, change] = changes_.front();
-  const tree::Node& leaf = *first_leaf_;
-  tree::Splice splice{.index = leaf.lower_bound(change.row.key)};
-  splice.removes = leaf.key_is(splice.index, change.row.key);
-  if (change.kind == tree::RowChange::Kind::kPut) {
-    key_ = change.row.key;
-    value_ = change.row.value;
-    splice.adds = {key_, value_, change.row.expiry};
+void RowEdits::make_splices() {
+  row_bytes_.clear();
+  for (const Change& change : changes_) {
+    row_bytes_.append(change.of_row.row.key).append(change.of_row.row.value);
   }
-  return edit.change_in_place(owned->branch, leaf, splice);
+  splices_.clear();
+  std::string_view bytes = row_bytes_;
+  for (const auto& [owned, leaf, of_row] : changes_) {
+    const tree::Row& row = of_row.row;
+    tree::Splice& splice = splices_.emplace_back();
+    splice.index = leaf->lower_bound(row.key);
+    splice.removes = leaf->key_is(splice.index, row.key);
+    if (of_row.kind == tree::RowChange::Kind::kPut) {
+      splice.adds = {bytes.substr(0, row.key.size()),
+                     bytes.substr(row.key.size(), row.value.size()), row.expiry};
+    }
+    bytes.remove_prefix(row.key.size() + row.value.size());
+  }
+}
+
+bool RowEdits::stage_by_copying(tree::Edit& edit, std::span<Change> changes) {
+  for (auto& [owned, leaf, of_row] : changes) {
+    if (std::exchange(leaf, nullptr) == nullptr) continue;
+    tree::Branch& branch = copy_of(*owned);
+    const bool is_put = of_row.kind == tree::RowChange::Kind::kPut;
+    if (!(is_put ? edit.put(branch, of_row.row) : edit.erase(branch, of_row.row.key))) return false;
+  }
+  return true;
 }
 
 tree::Branch& RowEdits::copy_of(OwnedBranch& owned) {

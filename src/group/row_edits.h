@@ -1,8 +1,9 @@
 // Changes to several of a group's rows, in any of its branches, that are made all together or not
 // at all. They are listed, then staged in an edit, which may find a node missing, and then
-// committed.
+// committed. A leaf is changed in place unless it would split or merge, or its parent would change.
 #pragma once
 
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -18,15 +19,14 @@ class RowEdits {
   // `leaf` covers the row, whose bytes must live until `stage`. No key may be given twice, and one
   // that is to be erased must be present.
   void add(OwnedBranch& owned, const tree::Node& leaf, const tree::RowChange& change) {
-    first_leaf_ = changes_.empty() ? &leaf : first_leaf_;
-    changes_.emplace_back(&owned, change);
+    changes_.push_back({&owned, &leaf, change});
   }
   // Has the range erased, as by Edit::erase_range. That comes before the changes to rows.
   void add_range(OwnedBranch& owned, const KeyRange& range, uint64_t now_ms) {
     erasures_.push_back({&owned, range, now_ms});
   }
   // Returns false if a node is missing. The edit must make no other use of these branches.
-  [[nodiscard]] bool stage(tree::Edit& edit);
+  [[nodiscard]] bool stage(tree::Edit& edit, FeatureLevel level);
   // Gives the owned branches their new roots. Returns whether any has one.
   bool commit();
 
@@ -37,16 +37,25 @@ class RowEdits {
     uint64_t now_ms;
   };
 
+  struct Change {
+    OwnedBranch* owned;
+    // Null once the change has been made by copying.
+    const tree::Node* leaf;
+    tree::RowChange of_row;
+  };
+
   bool stage_in_place(tree::Edit& edit);
+  void make_splices();
+  bool stage_by_copying(tree::Edit& edit, std::span<Change> changes);
   tree::Branch& copy_of(OwnedBranch& owned);
 
-  std::vector<std::pair<OwnedBranch*, tree::RowChange>> changes_;
+  std::vector<Change> changes_;
   std::vector<Erasure> erasures_;
-  const tree::Node* first_leaf_ = nullptr;
   std::vector<std::pair<OwnedBranch*, tree::Branch>> copies_;
-  // A row that is changed in place is read only when the edit is committed.
-  std::string key_;
-  std::string value_;
+  // One for each change, with its row in `row_bytes_`. A row that is changed in place is read only
+  // when the edit is committed.
+  std::vector<tree::Splice> splices_;
+  std::string row_bytes_;
 };
 
 }  // namespace roamtree::group

@@ -47,7 +47,9 @@ class StepRun {
 
   // False if the run would add to the intents, and they are full.
   bool has_room() const { return (new_pins_.empty() && !new_commit_) || intents_.has_room(); }
-  [[nodiscard]] bool stage(tree::Edit& edit) { return edits_.stage(edit); }
+  [[nodiscard]] bool stage(tree::Edit& edit, FeatureLevel level) {
+    return edits_.stage(edit, level);
+  }
   // Returns whether any branch has a new root.
   bool commit();
 

@@ -166,7 +166,7 @@ bool WriteApplier::conclude(const LoggedWrite& write, tree::Edit& edit, ApplyRes
     apply_result.no_room_for_session &= step_run_.has_room();
     return true;
   }
-  if (!step_run_.stage(edit)) return false;
+  if (!step_run_.stage(edit, level_)) return false;
   const int64_t row_change = edit.row_change();
   if (result.expiry_ms() != tree::kNoExpiry) result.set_total_shift_ms(hold_shift_.total_ms());
   if (!retry_records_.record(edit, write, result, time_.now_ms())) return false;
@@ -189,7 +189,7 @@ bool WriteApplier::write_part(const LoggedWrite& write, tree::Edit& edit,
     apply_result.status = pb::Reply::OVERLOADED;
     return true;
   }
-  if (!step_run_.stage(edit)) return false;
+  if (!step_run_.stage(edit, level_)) return false;
   commit_step_run(edit.row_change());
   apply_result.result.set_done(verdict == Verdict::kPassed);
   serialize(step_run_.part_result(), *apply_result.result.mutable_value());

@@ -35,7 +35,7 @@ struct LeafChange {
   void apply_to(NodeRef& node) const { NodeBuilder::splice(node, splice, version); }
 };
 
-// A write changes a row, and perhaps the request ID table.
+// Most writes change a row, and perhaps the request ID table.
 using LeafChanges = absl::InlinedVector<LeafChange, 2>;
 
 struct Changes {
@@ -43,7 +43,7 @@ struct Changes {
   // twice, and both are in order of ID.
   std::vector<NodeRef> written;
   std::vector<NodeId> freed;
-  // Their leaves differ, and are in neither of those lists.
+  // To be made in this order. Their leaves are in neither of those lists.
   LeafChanges in_place;
   Counters counters;
   // Rows added less rows erased. The rows of a dropped branch are not counted, since its leaves are

@@ -218,18 +218,32 @@ bool Edit::erase(Branch& branch, std::string_view key) {
 }
 
 bool Edit::change_in_place(const Branch& branch, const Node& leaf, const Splice& change) {
-  const std::optional<size_t> size = NodeBuilder::size_after(leaf, change);
-  if (!size || *size > nodes_.node_limit() || pages_for(*size) != leaf.pages()) return false;
-  const uint64_t earliest = leaf.summary().earliest_expiry;
-  if (NodeBuilder::removes_earliest(leaf, change)) return false;
-  if (change.adds && earlier_expiry(earliest, change.adds->expiry) != earliest) return false;
-  const bool may_merge = !change.adds && branch.root_level > 0;
-  if (may_merge && is_underfull(leaf, nodes_.node_limit(), leaf.size() - *size)) return false;
-
+  if (!fit_in_place(branch, leaf, {&change, 1})) return false;
   RT_CHECK(std::ranges::count(in_place_, leaf.id(), &LeafChange::leaf) == 0);
+  add_in_place(leaf, change);
+  return true;
+}
+
+bool Edit::fit_in_place(const Branch& branch, const Node& leaf,
+                        std::span<const Splice> changes) const {
+  const uint64_t earliest = leaf.summary().earliest_expiry;
+  size_t size = leaf.size();
+  for (const Splice& change : changes) {
+    const std::optional<size_t> size_if_alone = NodeBuilder::size_after(leaf, change);
+    if (!size_if_alone) return false;
+    size = size + *size_if_alone - leaf.size();
+    if (size > nodes_.node_limit() || pages_for(size) != leaf.pages()) return false;
+    if (NodeBuilder::removes_earliest(leaf, change)) return false;
+    if (change.adds && earlier_expiry(earliest, change.adds->expiry) != earliest) return false;
+    const bool may_merge = !change.adds && branch.root_level > 0 && size < leaf.size();
+    if (may_merge && is_underfull(leaf, nodes_.node_limit(), leaf.size() - size)) return false;
+  }
+  return true;
+}
+
+void Edit::add_in_place(const Node& leaf, const Splice& change) {
   in_place_.push_back({leaf.id(), nodes_.new_version(), change});
   row_change_ += (change.adds ? 1 : 0) - (change.removes ? 1 : 0);
-  return true;
 }
 
 bool Edit::put_sorted(Branch& branch, std::string_view packed) {

@@ -16,6 +16,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -66,6 +67,10 @@ class Edit final : public NodeSource {
   // must be the edit's only use of that branch. Returns false, having done nothing, if the leaf
   // would split or merge or its parent would change; use `put` or `erase` then.
   [[nodiscard]] bool change_in_place(const Branch& branch, const Node& leaf, const Splice& change);
+  // The same in two steps, for several changes to any number of leaves that the edit leaves alone
+  // otherwise. One leaf's come last key first, so that none moves another's index.
+  bool fit_in_place(const Branch& branch, const Node& leaf, std::span<const Splice> changes) const;
+  void add_in_place(const Node& leaf, const Splice& change);
   // Puts those of the packed rows that are in the branch. They must have passed count_sorted_rows.
   [[nodiscard]] bool put_sorted(Branch& branch, std::string_view packed);
   // The same, but stops early if the rows are scattered over very many leaves. It puts at least
