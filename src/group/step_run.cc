@@ -34,7 +34,7 @@ void StepRun::clear(NodeId leaf_hint) {
   edits_.clear();
   new_pins_.clear();
   new_commit_.reset();
-  resolved_keys_.clear();
+  resolved_pins_.clear();
 }
 
 Verdict StepRun::decide(const LoggedWrite& write, std::string_view steps, uint64_t now_ms) {
@@ -182,24 +182,31 @@ Verdict StepRun::resolve(const LoggedWrite& write) {
   part_result_.Clear();
   pb::Resolution resolution;
   parse_coordination(write, resolution);
-  resolved_intent_ = resolution.intent();
+  uint64_t intent = resolution.intent();
+  uint64_t holds_from_ms = resolution.holds_from_ms();
+  auto further = resolution.further().begin();
   for (walk::StepReader steps(write.value);
        const std::optional<walk::StepView> step = steps.next();) {
+    if (further != resolution.further().end() && further->first_step() == steps.index()) {
+      intent = further->intent();
+      holds_from_ms = (further++)->holds_from_ms();
+    }
     if (branches_.find_served(step->key) != nullptr) {
-      resolved_keys_.push_back(step->key);
+      resolved_pins_.push_back({{step->key, intent}, holds_from_ms});
     } else {
       part_result_.add_left_steps(steps.index());
     }
   }
-  std::ranges::sort(resolved_keys_);
-  resolved_keys_.erase(std::ranges::unique(resolved_keys_).begin(), resolved_keys_.end());
+  std::ranges::sort(resolved_pins_);
+  resolved_pins_.erase(std::ranges::unique(resolved_pins_, {}, &ResolvedPin::name).begin(),
+                       resolved_pins_.end());
   if (!resolution.commits()) return Verdict::kPassed;
 
   bool is_complete = true;
-  for (const std::string_view key : resolved_keys_) {
-    const pb::Pin* pin = intents_.find_pin(key, resolved_intent_);
+  for (const ResolvedPin& resolved : resolved_pins_) {
+    const pb::Pin* pin = intents_.find_pin(resolved.name.first, resolved.name.second);
     if (pin == nullptr || pin->change() == pb::Pin::NONE) continue;
-    is_complete &= commit_pin(*pin, resolution.holds_from_ms(), *branches_.find_served(key));
+    is_complete &= commit_pin(*pin, resolved.holds_from_ms, *branches_.find_served(pin->key()));
   }
   return is_complete ? Verdict::kPassed : Verdict::kNodeMissing;
 }
@@ -227,7 +234,8 @@ bool StepRun::commit_pin(const pb::Pin& pin, uint64_t holds_from_ms, OwnedBranch
 
 bool StepRun::commit() {
   for (pb::Pin& pin : new_pins_) intents_.add(std::move(pin));
-  for (const std::string_view key : resolved_keys_) intents_.remove_pin(key, resolved_intent_);
+  for (const ResolvedPin& pin : resolved_pins_)
+    intents_.remove_pin(pin.name.first, pin.name.second);
   if (new_commit_) intents_.add(std::move(*new_commit_));
   return edits_.commit();
 }

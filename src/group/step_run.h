@@ -40,7 +40,7 @@ class StepRun {
 
   // For a PREPARE: if the steps on keys that are served here pass, the run pins those keys.
   Verdict prepare(const LoggedWrite& write, uint64_t now_ms);
-  // For a RESOLVE: the run ends an intent on those of its keys that are served here.
+  // For a RESOLVE: the run ends some intents on those of their keys that are served here.
   Verdict resolve(const LoggedWrite& write);
   // The answer to either.
   const pb::PartResult& part_result() const { return part_result_; }
@@ -54,6 +54,14 @@ class StepRun {
   bool commit();
 
  private:
+  struct ResolvedPin {
+    // Its key, and its intent.
+    std::pair<std::string_view, uint64_t> name;
+    uint64_t holds_from_ms = 0;
+
+    auto operator<=>(const ResolvedPin&) const = default;
+  };
+
   bool add_local_steps(std::string_view steps);
   bool has_small_result(std::string_view steps);
   void erase_expired_rows();
@@ -76,8 +84,7 @@ class StepRun {
   std::vector<int> part_of_step_;
   std::vector<pb::Pin> new_pins_;
   std::optional<pb::CommitRecord> new_commit_;
-  uint64_t resolved_intent_ = 0;
-  std::vector<std::string_view> resolved_keys_;
+  std::vector<ResolvedPin> resolved_pins_;
 };
 
 }  // namespace roamtree::group

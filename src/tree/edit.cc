@@ -236,6 +236,7 @@ bool Edit::fit_in_place(const Branch& branch, const Node& leaf,
     if (NodeBuilder::removes_earliest(leaf, change)) return false;
     if (change.adds && earlier_expiry(earliest, change.adds->expiry) != earliest) return false;
     const bool may_merge = !change.adds && branch.root_level > 0 && size < leaf.size();
+    if (may_merge && changes.size() >= leaf.count()) return false;
     if (may_merge && is_underfull(leaf, nodes_.node_limit(), leaf.size() - size)) return false;
   }
   return true;

@@ -5,12 +5,21 @@
 #include "base/serialize.h"
 
 namespace roamtree::home {
+namespace {
+
+bool is_shared(const pb::Write& resolve) {
+  pb::Resolution resolution;
+  return resolution.ParseFromString(resolve.coordination()) && !resolution.further().empty();
+}
+
+}  // namespace
 
 bool AtomicWrites::write(pb::Continuation& continuation, const group::OwnedBranch& owned,
                          Instant now) {
   const pb::Write& write = continuation.write();
   if (write.kind() == pb::Write::PREPARE) return prepare(continuation, owned, now);
   if (write.kind() == pb::Write::RESOLVE) {
+    if (leadership_.group().level() < kSharedResolutions && is_shared(write)) return false;
     // The holds that a pin would write have been shifted already, and must not be again.
     return !leadership_.is_shifting_holds() &&
            writer_.write(continuation, owned, now, write.coordination());
@@ -52,6 +61,7 @@ Instant AtomicWrites::turn(Instant now) {
   gate_.turn(now);
   Instant wake = coordinator_.turn(now);
   wake = std::min(wake, resolver_.turn(now));
+  resolver_.flush();
   requests_.flush();
   return requests_.has_unsent() ? now : wake;
 }

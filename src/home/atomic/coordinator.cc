@@ -83,8 +83,7 @@ bool Coordinator::begin(pb::Continuation& write, const group::OwnedBranch& owned
 void Coordinator::prepare(Attempt& attempt, const Part& part) {
   std::map<GroupId, Part> by_group;
   for (walk::StepReader steps(part.steps); const auto step = steps.next();) {
-    const std::optional<routing::Owner> owner = walker_.routes().find(Position{step->key});
-    Part& smaller = by_group[owner ? owner->group : kTopGroup];
+    Part& smaller = by_group[requests_.likely_group_of(step->key)];
     smaller.indexes.push_back(part.indexes[steps.index()]);
     walk::append_step(*step, smaller.steps);
   }

@@ -22,6 +22,11 @@ class Requests {
 
   // A write that only servers send, to the key of the first of its packed steps.
   pb::Continuation make_write(pb::Write::Kind kind, std::string steps, std::string coordination);
+  // A hint. It is the top group if this server has no route to the key.
+  GroupId likely_group_of(std::string_view key) const {
+    const std::optional<routing::Owner> owner = walker_.routes().find(Position{key});
+    return owner ? owner->group : kTopGroup;
+  }
   // The request leaves at the next `flush`, since its sender may be in the middle of anything.
   void send(pb::Continuation request, uint32_t timeout_ms, Handler handler);
   void flush();

@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <map>
+#include <span>
 #include <utility>
 
 #include "base/bound.h"
@@ -23,6 +25,9 @@ const Bound kMostPerSweep{"resolutions in a sweep", 1000, /*least=*/1};
 constexpr size_t kCommitsWorthAnEntry = 256;
 // A command that forgets commits stays far smaller than a packet.
 constexpr size_t kMostForgottenBytes = 1 << 20;
+// These keep a shared RESOLVE well formed, in its coordination's size and in its steps.
+constexpr size_t kMostSharers = 64;
+constexpr size_t kMostStepsOfASharer = kMaxSteps / kMostSharers;
 
 // The packed steps at these places, which rise.
 std::string steps_at(std::string_view packed, const google::protobuf::RepeatedField<uint32_t>& at) {
@@ -71,18 +76,70 @@ void Resolver::commit(const pb::CommitRecord& record) {
   resolution.set_holds_from_ms(record.holds_from_ms());
   for (const pb::CommitRecord::Intent& intent : record.intents()) {
     resolution.set_intent(intent.name());
-    resolve_for_commit({attempt, resolution, intent.keys()});
+    Remainder whole{attempt, resolution, intent.keys()};
+    for (walk::StepReader steps(whole.keys); steps.next();) whole.steps++;
+    if (leadership_.group().level() < kSharedResolutions || whole.steps > kMostStepsOfASharer) {
+      resolve_for_commit(std::move(whole));
+      continue;
+    }
+    auto& sharers = unsent_[requests_.likely_group_of(walk::first_key_of(whole.keys))];
+    if (sharers.size() == kMostSharers) resolve_together(std::exchange(sharers, {}));
+    sharers.push_back(std::move(whole));
   }
+}
+
+void Resolver::flush() {
+  for (auto& [group, sharers] : unsent_) resolve_together(std::move(sharers));
+  unsent_.clear();
+}
+
+void Resolver::resolve_together(std::vector<Remainder> intents) {
+  if (intents.size() == 1) return resolve_for_commit(std::move(intents.front()));
+  RT_REACHED("atomic: intents shared a resolution");
+  pb::Resolution resolution = intents.front().resolution;
+  std::string keys = intents.front().keys;
+  uint32_t steps = intents.front().steps;
+  for (const Remainder& intent : std::span(intents).subspan(1)) {
+    pb::Resolution::Further& further = *resolution.add_further();
+    further.set_first_step(steps);
+    further.set_intent(intent.resolution.intent());
+    further.set_holds_from_ms(intent.resolution.holds_from_ms());
+    keys += intent.keys;
+    steps += intent.steps;
+  }
+  requests_.send(requests_.make_write(pb::Write::RESOLVE, std::move(keys), serialize(resolution)),
+                 kTimeoutMs, [this, intents = std::move(intents)](const pb::Reply& reply) mutable {
+                   take_shared_answer(intents, reply);
+                 });
+}
+
+void Resolver::take_shared_answer(std::vector<Remainder>& intents, const pb::Reply& reply) {
+  pb::PartResult result;
+  if (reply.status() != pb::Reply::DONE || !result.ParseFromString(reply.value())) {
+    std::ranges::move(intents, std::back_inserter(failed_));
+    return;
+  }
+  uint32_t end = 0;
+  for (Remainder& intent : intents) {
+    const auto left = std::ranges::lower_bound(result.left_steps(), end);
+    end += intent.steps;
+    if (left != result.left_steps().end() && *left < end) {
+      resolve_for_commit(std::move(intent));
+    } else {
+      note_resolved(intent.attempt);
+    }
+  }
+}
+
+void Resolver::note_resolved(uint64_t attempt) {
+  if (--commits_.at(attempt).unresolved == 0) resolved_.push_back(attempt);
 }
 
 void Resolver::resolve_for_commit(Remainder remainder) {
   auto done = [this, attempt = remainder.attempt,
                resolution = remainder.resolution](std::string left) {
-    if (!left.empty()) {
-      failed_.push_back({attempt, resolution, std::move(left)});
-    } else if (--commits_.at(attempt).unresolved == 0) {
-      resolved_.push_back(attempt);
-    }
+    if (left.empty()) return note_resolved(attempt);
+    failed_.push_back({attempt, resolution, std::move(left)});
   };
   resolve(remainder.resolution, std::move(remainder.keys), std::move(done));
 }

@@ -4,6 +4,9 @@
 // The coordinator starts each resolution, but its home may fail, and any message may be lost. So a
 // sweep finishes whatever has been in the group's table for long: it resolves the intents of each
 // commit record again, and asks the deciding group about each intent.
+//
+// The intents that one turn commits in one group share a RESOLVE write. Whatever that leaves is
+// sent again alone, so that a wrong route cannot tie an intent to another group's outage.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -11,6 +14,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -29,6 +33,8 @@ class Resolver {
   // Tries once to end an intent that will never commit. `keys` are packed steps.
   void abort(uint64_t intent, std::string keys);
   Instant turn(Instant now);
+  // Call this at the end of each turn.
+  void flush();
 
  private:
   // It is given the keys, as packed steps, on which the intent is not known to have ended.
@@ -43,10 +49,15 @@ class Resolver {
     uint64_t attempt = 0;
     pb::Resolution resolution;
     std::string keys;
+    // How many those are, while they share a write.
+    uint32_t steps = 0;
   };
 
   void resolve(const pb::Resolution& resolution, std::string keys, Done done);
   void resolve_for_commit(Remainder remainder);
+  void resolve_together(std::vector<Remainder> intents);
+  void take_shared_answer(std::vector<Remainder>& intents, const pb::Reply& reply);
+  void note_resolved(uint64_t attempt);
   void forget_resolved_commits();
   void resume_commits();
   void ask_about_old_intents();
@@ -58,6 +69,8 @@ class Resolver {
   // By attempt: the commits that are being resolved, or have been and are yet to be forgotten.
   absl::flat_hash_map<uint64_t, Commit> commits_;
   std::vector<uint64_t> resolved_;
+  // The intents of this turn's commits, by the group that they are thought to be in.
+  std::map<GroupId, std::vector<Remainder>> unsent_;
   // Only what has failed is sent again, oldest first. The rest would compete with it for admission.
   std::deque<Remainder> failed_;
   // Those that the latest command to forget commits lists, and its index.
