@@ -24,7 +24,9 @@ namespace {
 constexpr size_t kMaxCallsShown = 40;
 
 // In the order in which they are tried. No one of them suits every history.
-constexpr std::array<Guess, 7> kGuesses = {{{8, 1000, true},
+constexpr std::array<Guess, 9> kGuesses = {{{8, 1000, true},
+                                            {8, UINT64_MAX, true, true},
+                                            {2, UINT64_MAX, true, true},
                                             {2, 30},
                                             {8, 100, true},
                                             {8, 100'000, true},

@@ -107,7 +107,6 @@ struct JointAccess {
   std::optional<uint32_t> seen_by;
   // Only a hint, for an optional access: it is unlikely to take effect after this.
   Instant stale_from = kNever;
-  bool is_void_when_stale = false;
 
   bool is_read() const;
   bool is_optional() const { return end == kNever; }

@@ -124,7 +124,7 @@ void MoveFinder::consider(uint32_t index) {
     return is_blamed(part.key) && part.writes();
   };
   if (access.is_optional() && std::ranges::none_of(access.parts, writes_blamed_key)) return;
-  if (access.stale_from < order_.horizon() && access.is_void_when_stale) return;
+  if (access.stale_from < order_.horizon() && stale_is_void_) return;
   if (access.stale_from < order_.horizon() &&
       std::ranges::none_of(access.parts, [&](const Part& part) {
         return writes_blamed_key(part) && is_asked_for(part);

@@ -45,6 +45,8 @@ class MoveFinder {
   // The likeliest move that is not yet tried. It may blame more keys. If there is none, the state
   // has no completion, for reasons that lie in the blamed keys alone.
   std::optional<Move> next(Choice& choice);
+  // Whether an access past its `stale_from` is not tried at all.
+  void set_stale_is_void(bool is_void) { stale_is_void_ = is_void; }
   // How many accesses it has looked at.
   uint64_t work() const { return work_; }
 
@@ -72,6 +74,7 @@ class MoveFinder {
   const JointHistory& history_;
   const PartialOrder& order_;
   uint64_t work_ = 0;
+  bool stale_is_void_ = false;
 
   // For each key, the part that most needs it to change, if any.
   std::vector<const Part*> goals_;

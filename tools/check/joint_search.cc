@@ -5,12 +5,17 @@
 //  - There it tries only the moves that matter to them (joint_moves.h).
 //  - It remembers the dead end by the state of those keys alone.
 // journal/checking-batches.md says why this loses nothing.
+//
+// A count blames all its keys, and proving that none of the latest moves is at fault may take for
+// ever. So there is also a local search, as in WalkSAT. It keeps the longest order so far, changes
+// one move on a random suspect key, and makes the same moves as before wherever it still can.
 #include "check/joint_search.h"
 
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
 #include <map>
+#include <random>
 
 #include "check/joint_moves.h"
 
@@ -19,6 +24,12 @@ namespace {
 
 // Looking at so many accesses takes about as long as a move.
 constexpr uint64_t kWorkPerStep = 64;
+
+// The local search gives a change up after so many dead ends, times a random power of two.
+constexpr uint64_t kDeadEndsPerChange = 16;
+// After so many changes in vain it also tries stale writes, and later accepts a shorter order.
+constexpr uint64_t kChangesBeforeStale = 100;
+constexpr uint64_t kChangesBeforeRetreat = 300;
 
 // The states that have no completion.
 class DeadEnds {
@@ -50,6 +61,7 @@ class DeadEnds {
     return nullptr;
   }
 
+  void clear() { by_due_.clear(); }
   // How many keys it has looked at.
   uint64_t work() const { return work_; }
 
@@ -64,14 +76,18 @@ class DeadEnds {
 
 class JointSearch {
  public:
-  JointSearch(const JointHistory& history, uint64_t dead_ends_per_move)
+  JointSearch(const JointHistory& history, Guess guess)
       : history_(history),
-        dead_ends_per_move_(dead_ends_per_move),
+        dead_ends_per_move_(guess.dead_ends_per_move),
         order_(history),
         moves_(history, order_),
-        dead_ends_(order_) {}
+        dead_ends_(order_) {
+    moves_.set_stale_is_void(guess.stale_is_void);
+  }
 
   SearchResult run(uint64_t steps);
+  // False proves nothing.
+  bool run_locally(uint64_t steps);
 
  private:
   struct Frame {
@@ -85,6 +101,18 @@ class JointSearch {
   std::optional<KeySet> try_next_move();
   bool go_back(const KeySet& blamed);
   void suspect(const KeySet& blamed);
+  uint64_t extra_steps() const {
+    return (moves_.work() + dead_ends_.work()) / kWorkPerStep + replayed_;
+  }
+  std::optional<KeyId> make(Move move) {
+    return move.expires ? order_.expire(move.index) : order_.place(move.index);
+  }
+
+  void keep_as_best();
+  std::optional<Move> move_as_in_best() const;
+  bool change_best();
+  // Zero half of the time, one a quarter of the time, and so on.
+  int draw_geometric() { return std::countr_zero(random_() | uint64_t{1} << 16U); }
 
   const JointHistory& history_;
   const uint64_t dead_ends_per_move_;
@@ -98,12 +126,17 @@ class JointSearch {
   // the dead ends that it has met since it was last there.
   size_t fewest_frames_ = SIZE_MAX;
   uint64_t dead_ends_met_ = 0;
+
+  // For the local search: the longest order, and how many of its moves the present one begins with.
+  std::vector<Frame> best_;
+  size_t shared_frames_ = 0;
+  uint64_t replayed_ = 0;
+  std::mt19937_64 random_{history_.accesses.size()};
 };
 
 SearchResult JointSearch::run(uint64_t steps) {
   std::optional<KeySet> dead_end = enter_state();
-  for (uint64_t step = 0; step + (moves_.work() + dead_ends_.work()) / kWorkPerStep <= steps;
-       ++step) {
+  for (uint64_t step = 0; step + extra_steps() <= steps; ++step) {
     if (dead_end) {
       suspect(*dead_end);
       if (!go_back(*dead_end)) {
@@ -116,6 +149,84 @@ SearchResult JointSearch::run(uint64_t steps) {
     dead_end = try_next_move();
   }
   return result_;
+}
+
+bool JointSearch::run_locally(uint64_t steps) {
+  Instant reached = Instant::min();
+  bool is_changed = false;
+  uint64_t changes = 0;
+  uint64_t dead_ends_left = 0;
+  std::optional<KeySet> dead_end = enter_state();
+  for (uint64_t step = 0; step + extra_steps() <= steps; ++step, dead_end = try_next_move()) {
+    if (!dead_end) {
+      if (order_.complete()) return true;
+      continue;
+    }
+    suspect(*dead_end);
+    if (order_.horizon() > reached) {
+      changes = 0;
+      moves_.set_stale_is_void(true);
+    }
+    if (order_.horizon() > reached || (order_.horizon() == reached && is_changed)) {
+      keep_as_best();
+      reached = order_.horizon();
+      is_changed = false;
+      dead_ends_left = kDeadEndsPerChange << draw_geometric();
+    }
+    if (dead_ends_left-- > 0 && go_back(*dead_end)) continue;
+    if (!change_best()) return false;
+    is_changed = true;
+    moves_.set_stale_is_void(++changes < kChangesBeforeStale || random_() % 2 == 0);
+    if (changes % kChangesBeforeRetreat == 0) reached = result_.stuck_at = order_.horizon();
+    dead_ends_left = kDeadEndsPerChange << draw_geometric();
+  }
+  return false;
+}
+
+void JointSearch::keep_as_best() {
+  best_.resize(std::min(shared_frames_, frames_.size()));
+  for (const Frame& frame : std::span(frames_).subspan(best_.size())) {
+    best_.push_back({frame.mark, {.tried = {frame.choice.tried.back()}}, frame.written});
+  }
+  shared_frames_ = best_.size();
+}
+
+std::optional<Move> JointSearch::move_as_in_best() const {
+  const auto due_in = [](const Frame& frame) { return frame.mark.due; };
+  const uint32_t due = order_.mark().due;
+  for (auto frame = std::ranges::lower_bound(best_, due, {}, due_in);
+       frame != best_.end() && due_in(*frame) == due; ++frame) {
+    const Move move = frame->choice.tried.back();
+    const bool is_possible =
+        move.expires ? order_.cell(move.index).expiry <= order_.horizon()
+                     : !order_.is_placed(move.index) && order_.obstacle_of(move.index) == nullptr;
+    if (is_possible) return move;
+  }
+  return std::nullopt;
+}
+
+// Goes to one of the best order's last writes of a suspect key, so that another move is tried
+// there.
+bool JointSearch::change_best() {
+  if (best_.empty()) return false;
+  // The first suspects are the likeliest.
+  const KeyId key = result_.suspects[random_() % (1 + random_() % result_.suspects.size())];
+  size_t changed = best_.size() - 1;
+  for (size_t index = best_.size(), writes = 1 + draw_geometric(); index-- > 0 && writes > 0;) {
+    if (std::ranges::count(best_[index].written, key) == 0) continue;
+    changed = index;
+    writes--;
+  }
+  frames_.resize(std::min({shared_frames_, frames_.size(), changed}));
+  order_.rewind(best_[frames_.size()].mark);
+  for (; frames_.size() < changed; ++replayed_) {
+    make(frames_.emplace_back(best_[frames_.size()]).choice.tried.back());
+    order_.pass_due_reads();
+  }
+  frames_.emplace_back(best_[changed]).choice.blamed = {key};
+  shared_frames_ = changed;
+  dead_ends_.clear();
+  return true;
 }
 
 // This and the next return the blamed keys at a dead end.
@@ -135,7 +246,9 @@ std::optional<KeySet> JointSearch::enter_state() {
 
 std::optional<KeySet> JointSearch::try_next_move() {
   Frame& frame = frames_.back();
-  const std::optional<Move> move = moves_.next(frame.choice);
+  shared_frames_ = std::min(shared_frames_, frames_.size() - 1);
+  std::optional<Move> move = frame.choice.tried.empty() ? move_as_in_best() : std::nullopt;
+  if (!move) move = moves_.next(frame.choice);
   if (!move) {
     KeySet blamed = std::move(frame.choice.blamed);
     frames_.pop_back();
@@ -152,8 +265,7 @@ std::optional<KeySet> JointSearch::try_next_move() {
         frame.written.push_back(part.key);
     }
   }
-  const std::optional<KeyId> spoiled =
-      move->expires ? order_.expire(move->index) : order_.place(move->index);
+  const std::optional<KeyId> spoiled = make(*move);
   return spoiled ? KeySet{*spoiled} : enter_state();
 }
 
@@ -192,18 +304,19 @@ void JointSearch::suspect(const KeySet& blamed) {
   }
 }
 
-SearchResult search(JointHistory history, uint64_t dead_ends_per_move, uint64_t spare_steps) {
+// Returns the steps that a search may take.
+uint64_t prepare(JointHistory& history, uint64_t spare_steps) {
   settle_sole_writers(history);
   merge_unseen_values(history);
   std::ranges::stable_sort(history.accesses, {}, &JointAccess::start);
-  return JointSearch(history, dead_ends_per_move)
-      .run(kStepsPerAccess * history.accesses.size() + spare_steps);
+  return kStepsPerAccess * history.accesses.size() + spare_steps;
 }
 
 }  // namespace
 
 SearchResult find_order(JointHistory history, uint64_t spare_steps) {
-  return search(std::move(history), UINT64_MAX, spare_steps);
+  const uint64_t steps = prepare(history, spare_steps);
+  return JointSearch(history, {}).run(steps);
 }
 
 bool has_likely_order(const History& calls, JointHistory history, Guess guess,
@@ -216,7 +329,6 @@ bool has_likely_order(const History& calls, JointHistory history, Guess guess,
   }
   for (JointAccess& access : history.accesses) {
     if (!access.is_optional()) continue;
-    access.is_void_when_stale = guess.stale_is_void;
     const Instant ended = calls.calls[access.call].end;
     for (const Part& part : access.parts) {
       const auto& others = definite[part.key];
@@ -227,8 +339,9 @@ bool has_likely_order(const History& calls, JointHistory history, Guess guess,
           std::min(access.stale_from, later[static_cast<ptrdiff_t>(guess.stale_after) - 1]->end);
     }
   }
-  return search(std::move(history), guess.dead_ends_per_move, spare_steps).answer ==
-         Answer::kPossible;
+  const uint64_t steps = prepare(history, spare_steps);
+  JointSearch search(history, guess);
+  return guess.is_local ? search.run_locally(steps) : search.run(steps).answer == Answer::kPossible;
 }
 
 }  // namespace roamtree::check

@@ -17,11 +17,13 @@ SearchResult find_order(JointHistory history, uint64_t spare_steps);
 struct Guess {
   // Unknown writes pile up, and each could take effect anywhere. One is taken to be stale once so
   // many later accesses to one of its keys have ended.
-  size_t stale_after;
+  size_t stale_after = SIZE_MAX;
   // It may take very long to prove a move wrong. After so many dead ends it is taken to be.
-  uint64_t dead_ends_per_move;
+  uint64_t dead_ends_per_move = UINT64_MAX;
   // Otherwise a stale write is still tried where it would give an access what that needs.
   bool stale_is_void = false;
+  // Whether to change recent moves at random, rather than refute each in turn.
+  bool is_local = false;
 };
 
 // False proves nothing.
