@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
+#include "base/random.h"
 #include "base/serialize.h"
 #include "group/testing.h"
 
@@ -244,6 +247,31 @@ TEST_F(StepsTest, ADecisionDoesNotCommitIfItsKeyHasBeenAway) {
   there.move({"", "m"}, here);
   EXPECT_TRUE(send(here, pb::Write::ATOMIC, {S::add("a", 1), S::add("x", 1)}, early).held_up);
   EXPECT_TRUE(here->intents().empty());
+}
+
+// The tree grows and shrinks, so that leaves split and merge beside those that change in place.
+TEST_F(StepsTest, ManyRowsOfNeighbouringLeavesChangeTogether) {
+  Random random(1);
+  std::map<std::string, std::string> expected;
+  for (int round = 0; round < 1200; round++) {
+    Steps steps;
+    const uint64_t first = random.below(300);
+    for (uint64_t count = 2 + random.below(12); count > 0; count--) {
+      const std::string key = "a" + std::to_string(1000 + first + random.below(30));
+      if (random.chance(round / 200 % 2 == 0 ? 0.8 : 0.1)) {
+        steps.push_back(S::put(key, expected[key] = std::string(random.below(80), 'v')));
+      } else {
+        steps.push_back(S::erase(key));
+        expected.erase(key);
+      }
+    }
+    ASSERT_EQ(run(steps).status, pb::Reply::DONE);
+    ASSERT_EQ(here.inspect(here->owned_branches().find({"a"})->branch), expected.size());
+    ASSERT_EQ(here->rows(), expected.size());
+    for (const auto& [key, value] : expected) {
+      ASSERT_EQ(here.leaf_at({key}).find(key).value_or(tree::Row{.value = "absent"}).value, value);
+    }
+  }
 }
 
 }  // namespace

@@ -228,5 +228,20 @@ TEST_F(AtomicStory, ARescueLeavesNothingPinned) {
   }
 }
 
+TEST_F(AtomicStory, IntentsThatShareAResolutionAllCommitThoughSomeHaveMoved) {
+  Trap& resolutions = cluster.intercept(is_resolving);
+  std::vector<const Pending*> sales(8);
+  for (size_t sale = 0; sale < sales.size(); sale++) {
+    sales[sale] = &begin(alice, {S::add("a", 1), S::put("m" + std::to_string(sale), "sold")});
+  }
+  for (const Pending* sale : sales) ASSERT_TRUE(end(*sale).ok());
+  cluster.wait(10ms);
+  EXPECT_LT(resolutions.caught(), sales.size());
+  ASSERT_EQ(cluster.move({"m4", "t"}, cluster.owner_of("x")), "");
+  resolutions.release();
+  for (size_t sale = 0; sale < sales.size(); sale++)
+    EXPECT_EQ(get("m" + std::to_string(sale)), "sold");
+}
+
 }  // namespace
 }  // namespace roamtree::sim
