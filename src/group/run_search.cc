@@ -58,6 +58,10 @@ class RunTest {
 RunFound find_run(SpanKeys& keys, const RunWanted& wanted, uint32_t from) {
   for (uint32_t start = from; start + wanted.count <= wanted.span_size;) {
     if (!keys.begin_run(start)) return {Verdict::kLeftToNextVisit, start};
+    if (const uint32_t later = keys.skip_taken_runs(start); later > start) {
+      start = later;
+      continue;
+    }
     RunTest test(keys, wanted);
     const std::optional<uint32_t> next = test.rule_out(start);
     // Replicas must probe alike, whatever they have in memory.

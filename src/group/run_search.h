@@ -26,6 +26,9 @@ class SpanKeys {
   virtual ~SpanKeys() = default;
   // Says where the next run to be tested begins. False if this visit should leave it to the next.
   virtual bool begin_run(uint32_t offset) = 0;
+  // Only a short cut. Returns the start of a later run, a whole number of runs on, if the last key
+  // of each run before that is present.
+  virtual uint32_t skip_taken_runs(uint32_t start) { return start; }
   virtual State probe(uint32_t offset) = 0;
 };
 

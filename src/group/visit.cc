@@ -114,6 +114,25 @@ class ClaimSearch final : private SpanKeys {
     return branch_ != nullptr;
   }
 
+  // Rivals fill a span without gaps, so in each new leaf this guesses where the keys are, and needs
+  // no search. It must skip only what `probe` would find present in this same leaf.
+  uint32_t skip_taken_runs(uint32_t start) override {
+    if (std::exchange(leaves_skimmed_, leaves_) == leaves_ || !leaf_->covers(Position{key_}) ||
+        leaf_->summary().has_expired_rows(group_.now_ms) ||
+        group_.intents.blocks(key_, leaf_->high(), Access::kRead)) {
+      return start;
+    }
+    const uint32_t count = travel_.count();
+    const uint32_t size = walk::size_of(*span_);
+    for (size_t last = leaf_->lower_bound(key_) + count - 1;
+         last < leaf_->count() && start + count <= size; last += count, start += count) {
+      walk::advance_key(*span_, start + count - 1, key_);
+      if (!leaf_->key_is(last, key_)) break;
+    }
+    if (start > run_start_) RT_REACHED("claim: taken runs were skipped without a search");
+    return start;
+  }
+
   State probe(uint32_t offset) override {
     walk::spell_key(*span_, offset, key_);
     if (!branch_->range.contains(key_)) return State::kElsewhere;
@@ -144,6 +163,7 @@ class ClaimSearch final : private SpanKeys {
   const tree::Branch* branch_ = nullptr;
   const tree::Node* leaf_ = nullptr;
   size_t leaves_ = 0;
+  size_t leaves_skimmed_ = 0;
   std::string key_;
   // Whether a run would leave a single has been judged as if these were absent. So they are erased,
   // since a key that was seen gone must not return.

@@ -33,6 +33,10 @@ std::string span_error(const pb::Span& span) {
 
 void spell_key(const pb::Span& span, uint32_t offset, std::string& key) {
   key.assign(span.prefix()).append(span.width(), span.big_endian() ? '\0' : '0');
+  advance_key(span, offset, key);
+}
+
+void advance_key(const pb::Span& span, uint32_t offset, std::string& key) {
   auto digit = key.rbegin();
   if (span.big_endian()) {
     for (uint64_t rest = span.first() + offset; rest != 0; rest >>= 8) {

@@ -22,6 +22,8 @@ inline uint32_t size_of(const pb::Span& span) {
 
 // The key that is `offset` after the span's first. The first form reuses the memory of `key`.
 void spell_key(const pb::Span& span, uint32_t offset, std::string& key);
+// The same, for a `key` that holds an earlier key of the span.
+void advance_key(const pb::Span& span, uint32_t offset, std::string& key);
 std::string key_of(const pb::Span& span, uint32_t offset);
 
 // The least range that holds the span. It may hold other keys too.
