@@ -106,6 +106,7 @@ class Writer {
   bool write(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now,
              std::string_view coordination = {});
   const LoggedWrites& logged() const { return logged_; }
+  size_t max_logged_bytes() const { return max_logged_bytes_; }
   // The write that was logged last has found another home congested, and its reply is to say so.
   void mark_latest_as_congested() { logged_.latest().is_congested = true; }
   // Call this for each command, and each write of a batch, that is applied in this home's term.

@@ -155,7 +155,11 @@ void Replica::apply_committed() {
   const size_t entries = may_begin_entry() ? settings.apply_entries_per_turn : 1;
   const LogIndex last = std::min(raft_.commit_index(), applied_ + entries);
   stalled_at_.reset();
-  for (size_t bytes = 0; applied_ < last && bytes < settings.apply_bytes_per_turn; ++applied_) {
+  // A short entry may record a long result, and backpressure is judged only between turns.
+  const size_t most_dirty_bytes = pager_.dirty_bytes() + settings.max_dirty_bytes / 16;
+  for (size_t bytes = 0; applied_ < last && bytes < settings.apply_bytes_per_turn &&
+                         pager_.dirty_bytes() <= most_dirty_bytes;
+       ++applied_) {
     const raft::Entry& entry = raft_.entry(applied_ + 1);
     if (!raft::is_command(entry.kind)) continue;
     bytes += entry.data.size();
