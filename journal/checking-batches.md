@@ -59,10 +59,25 @@ About one seed in 200 took the checker over four seconds, and some took minutes.
 | A counter shows that three of eight unknown batches ran. Proving an earlier guess wrong tries every three | The likely searches leave a move after 30, and later 1,000, dead ends | Over 8 s to 0.014 s on the one such history |
 | A count needs 200 of the ended holds to be gone, and the search picked any | It tries the earliest end first | Over 20 s to 3.9 s on the one such history |
 | Two batches in flight were placed too early, and going back a few moves tries every old unknown write as a way out | Some likely searches never use a stale write | Over 30 s to 0.03 s on one history, and 10 s to 0.2 s on another |
-| Two long counts overlap an unknown load or a range delete. Choosing the keys that each found is a search over subsets | None found. In runs with loads or range deletes, the workload's counts cover at most 16 keys, until a final one of all | |
+| Two long counts overlap an unknown load or a range delete. Choosing the keys that each found is a search over subsets | The local search below. In runs with loads or range deletes, the workload's counts cover at most 16 keys, until a final one of all | |
 
-Trying the first key of an unknown take or range delete before its last changed nothing that I could measure. The last cause remains for anybody
-who records such a history: the checker then says *undecided*, and does not pass it.
+Trying the first key of an unknown take or range delete before its last changed nothing that I could measure.
+
+## A local search for what was left
+
+One of 2,000 new seeds took over a second, and none was undecided. But a seed's workload stays the same when a change of code alters its timing. Five seeds that had once been slow were each run with 40 timings, and 22 of those
+histories were hard; most had no verdict after 10 s. Each was stuck at a count, which blames all its keys. With a range delete in flight, every subset of those keys is tried before the search goes back to the move that was wrong.
+
+The local search keeps the longest order so far. After some dozens of dead ends it goes to a recent write of one random suspect key, tries another move there, and then repeats its earlier moves where it can, as SAT solvers save phases.
+It can only find orders, so nothing is checked less.
+
+| Of those 22 and two older histories, with one setting | Decided |
+|---|---|
+| The local search, in a million steps | 19 |
+| It also tries stale writes after 100 changes in vain, and then accepts a shorter order at every change; two million steps | 23. One slid back to the start |
+| It accepts a shorter order only once in 300 changes; four million steps | 24 |
+
+The checker allows 20 million steps. The problem is NP-complete, so *undecided* stays possible.
 
 ## What is not checked
 

@@ -104,3 +104,14 @@ def test_the_books_balance_though_every_server_is_killed_in_turn(new_cluster, tm
         stop.touch()
     result = finish(run)
     assert result["wrong_answers"] == 0 and result["audited_keys"] > 20_000, result["examples"]
+
+
+@pytest.mark.parametrize("seats", ["best", "chosen"])
+def test_each_purchase_of_a_closed_loop_leaves_four_seats_and_an_order(new_cluster, seats):
+    cluster = new_cluster()
+    words = [BENCH, "buy", "--json", "--cluster", cluster.addresses, "--seats", seats, "--events", 3,
+             "--buyers", 20, "--seconds", 1, "--warmup", 0, "--timeout", TIMEOUT_S]
+    sold = json.loads(subprocess.check_output([*map(str, words)]))["sold"]
+    counted = subprocess.check_output([BENCH.with_name("roamtree"), "count", "--cluster",
+                                       cluster.addresses])
+    assert int(counted) == 5 * sold >= 100

@@ -39,7 +39,10 @@ class Buyers {
     const std::string prefix = fmt::format("seat/{:05}/", event);
     const std::string order = fmt::format("{:016x}", random_.next());
     const AtomicStep record_order = AtomicStep::insert("order/" + order, prefix);
-    auto done = [this, event, began = now()](Result result) {
+    auto done = [this, event, began = now(), from = first_free_[event]](Result result) {
+      if (result.outcome == Outcome::kNo && buying_.seats == "best") {
+        first_free_[event] = std::max(first_free_[event], from + kSeatsInClaim);
+      }
       note(event, began, std::move(result));
     };
     if (buying_.seats == "best") {

@@ -237,7 +237,7 @@ TEST_F(AtomicStory, IntentsThatShareAResolutionAllCommitThoughSomeHaveMoved) {
   for (const Pending* sale : sales) ASSERT_TRUE(end(*sale).ok());
   cluster.wait(10ms);
   EXPECT_LT(resolutions.caught(), sales.size());
-  ASSERT_EQ(cluster.move({"m4", "t"}, cluster.owner_of("x")), "");
+  ASSERT_EQ(cluster.move({"m35", "t"}, cluster.owner_of("x")), "");
   resolutions.release();
   for (size_t sale = 0; sale < sales.size(); sale++)
     EXPECT_EQ(get("m" + std::to_string(sale)), "sold");
