@@ -34,6 +34,8 @@ constexpr int kMostKeyUpdates = 32;
 // AES-GCM is good for about 2^24 records to a key, and OpenSSL does not count them. A new key is
 // cheap, so it is changed often enough for every long test to see it done.
 constexpr uint32_t kWritesPerKey = 1 << 16;
+// A record's header, its inner type and its tag.
+constexpr size_t kRecordOverheadBytes = 22;
 // What an idle link may keep, so that ordinary packets cost no allocation.
 constexpr size_t kKeptBytes = 8 << 10;
 
@@ -232,6 +234,9 @@ bool TlsSession::encrypt(std::string_view bytes) {
   if (++writes_with_key_ % kWritesPerKey == 0) {
     SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
   }
+  // Otherwise the output would grow, and be copied, with each record.
+  const size_t records = bytes.size() / SSL3_RT_MAX_PLAIN_LENGTH + 1;
+  output_.reserve(output_.size() + bytes.size() + records * kRecordOverheadBytes);
   size_t written = 0;
   if (SSL_write_ex(ssl_.get(), bytes.data(), bytes.size(), &written) == 1) return true;
   fault_ = explain_failure(*ssl_);

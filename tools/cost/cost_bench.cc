@@ -2,7 +2,6 @@
 #include <benchmark/benchmark.h>
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <chrono>
 
 #include "cost/rig.h"
@@ -10,24 +9,19 @@
 namespace roamtree::cost {
 namespace {
 
+constexpr int kBatches = 2000;
 constexpr int kOperationsInBatch = 300;
-
-// The median leaves out the batches that the scheduler interrupted.
-double median_of(std::vector<Rig::Cost>& costs, double Rig::Cost::*part) {
-  std::ranges::sort(costs, {}, part);
-  return costs[costs.size() / 2].*part;
-}
 
 void Operation(benchmark::State& state, Rig::Mix mix) {
   spdlog::set_level(spdlog::level::err);
   Rig rig([] { return std::chrono::steady_clock::now().time_since_epoch() / 1ns; });
-  std::vector<Rig::Cost> costs;
-  while (state.KeepRunning()) costs.push_back(rig.run_batch(mix, kOperationsInBatch));
-  state.counters["relay_ns"] = median_of(costs, &Rig::Cost::at_relay);
-  state.counters["home_ns"] = median_of(costs, &Rig::Cost::at_home);
+  while (state.KeepRunningBatch(kBatches)) {
+    const Rig::Cost cost = rig.median_cost(mix, kBatches, kOperationsInBatch);
+    state.counters["relay_ns"] = cost.at_relay;
+    state.counters["home_ns"] = cost.at_home;
+  }
 }
 
-constexpr int kBatches = 2000;
 BENCHMARK_CAPTURE(Operation, lookups, Rig::Mix::kLookups)->Iterations(kBatches);
 BENCHMARK_CAPTURE(Operation, scans, Rig::Mix::kScans)->Iterations(kBatches);
 BENCHMARK_CAPTURE(Operation, writes, Rig::Mix::kWrites)->Iterations(kBatches);

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <vector>
+
 #include "base/check.h"
 
 namespace roamtree::cost {
@@ -11,6 +14,11 @@ constexpr uint64_t kSeats = 2000;
 constexpr Duration kSettlingTime = 20s;
 
 std::string key_of(uint64_t seat) { return fmt::format("{:016}", seat); }
+
+double median_of(std::vector<Rig::Cost>& costs, double Rig::Cost::*part) {
+  std::ranges::sort(costs, {}, part);
+  return costs[costs.size() / 2].*part;
+}
 
 }  // namespace
 
@@ -65,6 +73,12 @@ Rig::Rig(Gauge gauge)
   caller_.start(*this);
 }
 
+Rig::Cost Rig::median_cost(Mix mix, int batches, int operations) {
+  std::vector<Cost> costs(batches);
+  for (Cost& cost : costs) cost = run_batch(mix, operations);
+  return {median_of(costs, &Cost::at_relay), median_of(costs, &Cost::at_home)};
+}
+
 Rig::Cost Rig::run_batch(Mix mix, int operations) {
   spent_.clear();
   unanswered_ = operations;
@@ -101,6 +115,7 @@ pb::Continuation Rig::draw(Mix mix) {
 void Rig::draw_write(pb::Write& write) {
   write.set_kind(random_.chance(0.5) ? pb::Write::INSERT : pb::Write::DELETE);
   if (write.kind() == pb::Write::INSERT) write.set_value("customer");
+  write.set_may_lose_unlogged(true);
   write.set_nonce(calls_);
   pb::SessionId& id = *write.mutable_session_id();
   id.set_session(1);

@@ -26,12 +26,14 @@ class Rig final : Process {
   explicit Rig(Gauge gauge);
   ~Rig() override { caller_.kill(); }
 
-  // Sends one packet of operations through the relay, and waits for all of their results.
-  Cost run_batch(Mix mix, int operations);
+  // Sends batches through the relay, each in one packet and once the last has all its results. The
+  // median leaves out those that met a checkpoint, or that the scheduler interrupted.
+  Cost median_cost(Mix mix, int batches, int operations);
 
  private:
   class GaugedHost;
 
+  Cost run_batch(Mix mix, int operations);
   pb::Continuation draw(Mix mix);
   void draw_write(pb::Write& write);
 

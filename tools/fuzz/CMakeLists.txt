@@ -19,6 +19,7 @@ function(roamtree_fuzzer name)
 endfunction()
 
 roamtree_fuzzer(frame roamtree_net)
+roamtree_fuzzer(operation roamtree_net)
 roamtree_fuzzer(node roamtree_tree)
 roamtree_fuzzer(rows roamtree_tree)
 roamtree_fuzzer(batch roamtree_group)
