@@ -79,7 +79,7 @@ pb::Packet* PacketOpener::open(LinkId from, std::string_view bytes, Instant now)
     if (state.dialled != peer.id) peer.accepted = from;
   }
   if (!address_.empty() && !peer.address.empty()) network_.favour(from);
-  peer.packet_at = now;
+  peer.packet_at = latest_packet_at_ = now;
   if (packet.feature_level() != 0) peer.feature_level = FeatureLevel{packet.feature_level()};
   peer.unanswered_since = kNever;
   if ((packet.steady_ms() != 0 || address_.empty()) && !peer.address.empty()) {

@@ -102,6 +102,11 @@ Instant Peers::unanswered_since(PeerId peer) const {
   return found != nullptr ? found->unanswered_since : kNever;
 }
 
+bool Peers::was_heard_within(PeerId peer, Duration length) const {
+  const Peer* found = find(peer);
+  return found != nullptr && found->packet_at > latest_packet_at_ - length;
+}
+
 Instant Peers::last_sent_to(PeerId peer) const {
   const Peer* found = find(peer);
   return found == nullptr ? Instant{} : found->sent_at;

@@ -54,6 +54,9 @@ class Peers {
   bool is_down(PeerId server) const;
   // How long ago a peer's last packet came.
   Duration silence_of(PeerId peer) const;
+  // Much the same as a short silence, but reads no clock: it counts to the latest packet from
+  // anybody.
+  bool was_heard_within(PeerId peer, Duration length) const;
   Instant last_sent_to(PeerId peer) const;
   size_t backlog(PeerId peer) const;
   // These two are as in Network.
@@ -101,6 +104,8 @@ class Peers {
     pb::Packet packet;
     // Further fields of `packet`, already encoded. Joined encodings parse as one message.
     std::string encoded;
+    // How long that was in the last packet.
+    size_t last_encoded_bytes = 0;
     int continuations = 0;
     // Whether the peer itself should answer any of them.
     bool asks = false;
@@ -136,6 +141,7 @@ class Peers {
   const std::string address_;
   absl::flat_hash_map<PeerId, std::unique_ptr<Peer>> peers_;
   absl::flat_hash_map<LinkId, LinkState> links_;
+  Instant latest_packet_at_{};
 
  private:
   std::optional<int64_t> groups_offset_ms_;

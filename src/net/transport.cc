@@ -17,6 +17,8 @@ const Bound kMostBytesInPacket{"bytes in a packet", kMaxPacketBytes, /*least=*/6
 constexpr Duration kNotableDistance = 20ms;
 // The buffer that a peer may keep between turns, so that ordinary messages cost no allocation.
 constexpr size_t kKeptBytes = 16 << 10;
+// The most that a buffer begins with. The allocator has blocks up to this size at hand.
+constexpr size_t kMostReservedBytes = (32 << 10) - 1;
 // Answers are dropped once the transport holds this many times max_pending_bytes.
 constexpr size_t kOverfull = 4;
 // Answers for a server are dropped once it has this much unread. With all that one turn may add,
@@ -142,6 +144,9 @@ bool Transport::has_no_room_for_answers(const Peer& peer) const {
 
 // Returns where the field's bytes belong.
 uint8_t* Transport::add_field(Peer& peer, int field, size_t size) {
+  // A long buffer is freed after each packet, and would otherwise grow again in a dozen steps.
+  if (peer.encoded.empty())
+    peer.encoded.reserve(std::min(peer.last_encoded_bytes * 5 / 4, kMostReservedBytes));
   encoded_bytes_ += size_of_field(field, size);
   return append_field(peer.encoded, field, size);
 }
@@ -300,6 +305,7 @@ void Transport::clear_messages(Peer& peer) {
   peer.continuations = 0;
   peer.asks = false;
   encoded_bytes_ -= peer.encoded.size();
+  peer.last_encoded_bytes = peer.encoded.size();
   peer.encoded.clear();
   if (peer.encoded.capacity() > kKeptBytes) peer.encoded.shrink_to_fit();
 }

@@ -37,6 +37,8 @@ void Detours::prepare(pb::Continuation& continuation, PeerId server) {
 }
 
 bool Detours::has_stopped_answering(PeerId server) {
+  // A relay asks this for each operation.
+  if (transport_.was_heard_within(server, kProbeTimeout)) return false;
   const Duration silence = transport_.silence_of(server);
   if (silence < kProbeTimeout) return false;
   const Instant now = clock_.now();
