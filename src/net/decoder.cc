@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "net/fields.h"
+
 namespace roamtree::net {
 namespace {
 

@@ -9,10 +9,11 @@
 #include <memory>
 #include <string_view>
 
-#include "net/fields.h"
 #include "proto/walk.pb.h"
 
 namespace roamtree::net {
+
+class FieldReader;
 
 class Decoder {
  public:

@@ -6,6 +6,7 @@
 #include "base/random.h"
 #include "base/serialize.h"
 #include "net/encoded_reply.h"
+#include "net/fields.h"
 #include "net/schema.h"
 
 namespace roamtree::net {

@@ -5,6 +5,8 @@
 
 #include <utility>
 
+#include "net/fields.h"
+
 namespace roamtree::net {
 namespace {
 

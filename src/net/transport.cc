@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/serialize.h"
 #include "base/work.h"
+#include "net/fields.h"
 
 namespace roamtree::net {
 namespace {
