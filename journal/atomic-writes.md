@@ -68,6 +68,28 @@ Three servers, a round trip of 2 ms, two million keys. The machine had two to th
 A write over two groups is three logged writes and two requests between homes, and its profile is flat: a third is applying, and most of that is cache misses in descents. With a counter first, the counter's
 home makes four requests for each sale, which is about a sixth of the total, all on one thread. That is the limit on `payments --counter`.
 
-Not built: one `RESOLVE` for all the intents that a turn ends in one group. By the profile it would save an eighth of the total, and a third at the counter's home. Next would be to change several rows of one leaf in place; each is now a copy of the leaf.
-
 On `onsale`, the functions that were added for all this take 0.4% of the servers' samples. A comparison of whole builds was lost in the noise: 59,000 and 83,000 operations a CPU-second before, and 72,000 and 75,000 after.
+
+## Two more designs
+
+A payment cost 220 µs at 30,000 a second on ten servers. The kernel had about 45% of that, for packets, syncs and wake-ups. Applying on three replicas had 32%, of which 7 points were copies of leaves, and the coordinator had 6%.
+With a counter first, its home spent about a quarter of its time on its four requests for each sale.
+
+| Twelve servers, 2 ms | `payments` at 45,000: CPU; logged writes; p99 | `--counter` at 35,000: served; CPU |
+|---|---|---|
+| Before | 177 µs; 2.97; 44 ms | 23,900; 179 µs |
+| A write's rows change their leaves in place | 177 µs; 2.97; 37 ms | 33,600; 130 µs |
+| Also, a turn's intents in one group share a `RESOLVE` | 177 µs; 2.68; 44 ms | 29,300; 154 µs |
+
+These are single runs of 4 s beside builds, and **neither gain is shown.** Later runs of the last row served only 22,000 with the counter. Both designs stay because they do less work: no copy of a leaf for each row, and a tenth fewer logged writes.
+I had expected an eighth from sharing. But with uniform seats, two groups seldom have two intents between them in one turn.
+
+| Aim | Reached | Bottleneck |
+|---|---|---|
+| `payments`, 100,000 | 45,000 within 50 ms, and 55,000 failed | All twelve cores, with a flat profile. The aim allows 120 µs |
+| `--counter`, 60,000 | 22,000 to 33,600 served, and no run within 50 ms | The counter's home, at about 45 µs a sale |
+| `add` on one key, 200,000 | 161,000 on three servers, with 4,500 calls in flight | Not profiled |
+| `checkout` | 200,000 with a p99 of 54 ms for writes, at 41 µs | Not profiled |
+
+Not built: the seats' home could coordinate, and the counter's only decide, which needs the abort records that this design avoids. Overload also feeds itself there. An intent that is over 50 ms old is asked about, and may be resolved twice;
+one such run logged 6.1 writes for each sale, where 5 are needed.

@@ -22,8 +22,9 @@ so 300 callers had 300 MiB of results applied at once, on every replica. With `-
 Now each `get`, and each row that a `take` may return, counts as the longest value, up to 1 MiB a write. That leaves room for 2,048 `get`s in a group's log at the default budget, and 1,024 in its open attempts.
 Looking up the values' real sizes was not built: a `put` earlier in the log could make them wrong. What the fix costs in throughput was not measured.
 
-**It is not within the budget yet.** 215 is over 192, and within the third more that an operator must give. The test first asked for 192, failed with the fix too, and now asks for that documented 256.
-With 512-byte nodes even that is passed. The rest was not traced. The likely cause is that a replica which is behind applies up to 256 KiB of entries in a turn, and makes a megabyte of retry records of each write; the bound on open attempts does not shrink with the budget either.
+That was not yet within the budget. A replica applied up to 256 KiB of entries in a turn, each of which may make a megabyte of retry records, and the bound on open attempts did not shrink with the budget.
+A turn now also stops once it has dirtied a sixteenth of what nodes may take, and attempts share the bound on logged writes. In the first row's test, to 600 answers, the peak fell from 189 to 133 MiB with 512-byte nodes,
+and from 150 to 144 with the usual ones. That build had already come down from 215, and I did not find out by which change.
 The two-group case differs too little for a test, so the coordinator's half of the fix has none.
 
 ## An idle client after an upgrade

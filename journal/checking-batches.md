@@ -77,7 +77,7 @@ It can only find orders, so nothing is checked less.
 | It also tries stale writes after 100 changes in vain, and then accepts a shorter order at every change; two million steps | 23. One slid back to the start |
 | It accepts a shorter order only once in 300 changes; four million steps | 24 |
 
-The checker allows 20 million steps. The problem is NP-complete, so *undecided* stays possible.
+The checker allows 20 million steps. It then decided 40 new timings of each of three hard seeds, of which two took it over 10 s. The problem is NP-complete, so *undecided* stays possible.
 
 ## What is not checked
 

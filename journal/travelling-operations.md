@@ -70,6 +70,13 @@ of four inserts. The machine was as busy as above.
 
 All that fetch see the same free seats, and one wins in each round of a scan and a commit. They did not back off or choose at random, which would waste less but sell worse seats. The claims were bounded by their own latency, with 100 in flight.
 
+## Passing sold seats
+
+With a thousand buyers on one span, 73% of the servers' time went on finding present the seats that had been sold since each claim left. Every run cost a search of its leaf. A visit now guesses that a new leaf has no gaps, and compares only the key
+at each guessed index. With 256 buyers, sales rose from 8,800 a second to 17,100 and 19,400. With 1,024, calls had timed out, and now 10,000 a second are sold. The work is still quadratic in the rivals.
+
+The 400 rivals above still took 113 to 207 ms in ten rounds, with a median of 143 and no retry, on a machine that was also building. So refusals are not the cause of that miss.
+
 ## Runs at a border
 
 A run across a cut could have had intents of its own. Instead the visit stops at the border, and the client sends the inserts as an atomic write, under the ID of the next visit. Only the buyers who reach that very run pay for it.

@@ -33,8 +33,8 @@ def test_a_load_larger_than_memory(new_fleet):
     assert most <= MEMORY_MIB
 
 
-def test_short_writes_with_long_results_fit_in_the_memory_that_a_server_must_be_given(new_fleet):
-    fleet = new_fleet(3, {"--memory-mib": MEMORY_MIB})
+def test_short_writes_with_long_results_fit_in_the_budget(new_fleet):
+    fleet = new_fleet(3, {"--memory-mib": MEMORY_MIB, "--node-bytes": 512})
     steps = [roamtree.steps.get("key")] * 63
     answers = 0
 
@@ -46,8 +46,7 @@ def test_short_writes_with_long_results_fit_in_the_memory_that_a_server_must_be_
                 answers += 1
 
     def has_enough():
-        # docs/operations.md asks for a third more than the budget.
-        assert max(map(anonymous_mib, fleet.servers)) <= MEMORY_MIB * 4 // 3
+        assert max(map(anonymous_mib, fleet.servers)) <= MEMORY_MIB
         return answers >= 300
 
     with roamtree.Client(fleet.addresses, timeout=TIMEOUT_S) as client:

@@ -17,10 +17,19 @@ constexpr uint64_t kSeatsInClaim = 200'000;
 // So many that two buyers seldom choose the same seats. scripts/postgresql.sql has the same.
 constexpr uint64_t kChoicesInEvent = 100'000'000;
 
+std::string prefix_of(uint64_t event) { return fmt::format("seat/{:06}/", event); }
+
 class Buyers {
  public:
   Buyers(const Settings& settings, const Buying& buying)
-      : buying_(buying), first_free_(buying.events), client_(settings.client) {}
+      : buying_(buying), first_free_(buying.events), client_(settings.client) {
+    for (uint64_t event = 0; buying.seats == "best" && event < buying.events; event++) {
+      const Result last = client_.scan(
+          {.from = prefix_of(event), .to = prefix_of(event + 1), .limit = 1, .reverse = true});
+      if (!last.ok()) throw Failure(last.outcome, last.message);
+      note_sold(event, last.rows);
+    }
+  }
 
   // Returns how long each purchase took, in milliseconds, of those that ended in [from, until).
   std::vector<double> run(Instant from, Instant until) {
@@ -36,13 +45,10 @@ class Buyers {
  private:
   void buy() {
     const uint64_t event = random_.below(buying_.events);
-    const std::string prefix = fmt::format("seat/{:05}/", event);
+    const std::string prefix = prefix_of(event);
     const std::string order = fmt::format("{:016x}", random_.next());
     const AtomicStep record_order = AtomicStep::insert("order/" + order, prefix);
-    auto done = [this, event, began = now(), from = first_free_[event]](Result result) {
-      if (result.outcome == Outcome::kNo && buying_.seats == "best") {
-        first_free_[event] = std::max(first_free_[event], from + kSeatsInClaim);
-      }
+    auto done = [this, event, began = now()](Result result) {
       note(event, began, std::move(result));
     };
     if (buying_.seats == "best") {
@@ -65,16 +71,19 @@ class Buyers {
     if (result.ok()) {
       sold_++;
       if (ended >= from_ && ended < until_) times_ms_.push_back((ended - began) / 1.0ms);
-      if (!result.rows.empty()) {
-        const std::string_view key = result.rows[kSeatsInPurchase - 1].key;
-        const uint64_t last = std::stoull(std::string(key.substr(key.size() - kSeatDigits)));
-        first_free_[event] = std::max(first_free_[event], last + 1);
-      }
+      note_sold(event, result.rows);
     } else if (result.outcome != Outcome::kNo) {
       failure_ = std::move(result);
     }
     if (ended < until_ && !failure_) return buy();
     open_--;
+  }
+
+  void note_sold(uint64_t event, const Rows& seats) {
+    if (seats.empty()) return;
+    const std::string_view key = seats[seats.size() - 1].key;
+    const uint64_t last = std::stoull(std::string(key.substr(key.size() - kSeatDigits)));
+    first_free_[event] = std::max(first_free_[event], last + 1);
   }
 
   const Buying& buying_;
