@@ -21,6 +21,7 @@ constexpr uint32_t kMostDemand = 64;
 constexpr int kMostStretch = 4;
 // Work that is not timed, such as parsing and logging, is shared out up to this factor.
 constexpr float kMostUntimed = 2;
+constexpr float kBearableWork = PlanSettings{}.comfortable_load;
 constexpr Duration kBackgroundMemory = 1s;
 // A slice's load shows in the signal within about this time of its being agreed to.
 constexpr Duration kPromiseMemory = 150ms;
@@ -92,7 +93,10 @@ bool LoadMeter::end_turn(Instant now) {
       counts_.reads * each.read + counts_.writes * each.write + counts_.packets * each.packets;
   const float asked =
       served * std::max(1.0F, counts_.demand / (1 + counts_.reads + counts_.writes));
-  if (now < ends_by_ && asked < seconds(settings_.work_per_round)) return false;
+  // A plan holds the loop up for a millisecond or more, and work that goes on as before, within the
+  // server's means, is no reason to hurry the next.
+  const float steady = last_.work <= kBearableWork ? last_.work * seconds(length) : 0;
+  if (now < ends_by_ && asked - steady < seconds(settings_.work_per_round)) return false;
   end_round(now, turn_began - std::exchange(counted_until_, turn_began));
   return true;
 }
