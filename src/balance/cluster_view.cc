@@ -1,11 +1,15 @@
 #include "balance/cluster_view.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/probes.h"
 
 namespace roamtree::balance {
 namespace {
+
+// A host that was crowded is likely to be so again.
+constexpr Duration kTheftMemory = 20s;
 
 // Turns a negative figure or a NaN into zero, so that figures can be sorted whatever a report says.
 float sane(float figure) { return figure > 0 ? figure : 0; }
@@ -18,12 +22,16 @@ ClusterView::ClusterView(const Settings& settings, Instant now)
 void ClusterView::hear(const pb::Report& report, const pb::Directory& directory, Instant now) {
   const PeerId from = server_id(report.server().address());
   if (present_.size() >= kMaxServers && !is_present(from)) return;
-  present_[from] = {.self = report.server(),
-                    .signal = flow::Signal::from(report.signal()),
-                    .load = sane(report.load().load()),
-                    .work = sane(report.load().work()),
-                    .replica_capacity = report.replica_capacity(),
-                    .reported_at = now};
+  Server& server = present_[from];
+  const auto stolen_before =
+      static_cast<float>(server.stolen * std::exp(1.0 * (server.reported_at - now) / kTheftMemory));
+  server = {.self = report.server(),
+            .signal = flow::Signal::from(report.signal()),
+            .load = sane(report.load().load()),
+            .work = sane(report.load().work()),
+            .stolen = std::clamp(sane(report.stolen()), stolen_before, 1.0F),
+            .replica_capacity = report.replica_capacity(),
+            .reported_at = now};
   alive_at_[from] = now;
   for (const pb::Silence& silence : report.silences()) {
     if (missed_since_.size() >= kMaxServers) break;
@@ -59,6 +67,12 @@ Capacities ClusterView::capacities() const {
   Capacities capacities;
   for (const auto& [id, server] : present_) capacities[id] = server.replica_capacity;
   return capacities;
+}
+
+StolenShares ClusterView::stolen_shares() const {
+  StolenShares shares;
+  for (const auto& [id, server] : present_) shares[id] = server.stolen;
+  return shares;
 }
 
 Duration ClusterView::silence_of(PeerId server) const {

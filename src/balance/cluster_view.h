@@ -8,6 +8,7 @@
 #include <absl/container/btree_map.h>
 
 #include "balance/layout.h"
+#include "balance/leaders.h"
 #include "balance/settings.h"
 #include "base/clock.h"
 #include "base/ids.h"
@@ -23,6 +24,8 @@ class ClusterView {
     flow::Signal signal;
     float load = 0;
     float work = 0;
+    // As in StolenShares. It rises at once, and falls slowly.
+    float stolen = 0;
     uint32_t replica_capacity = 0;
     Instant reported_at{};
   };
@@ -49,6 +52,7 @@ class ClusterView {
   const absl::btree_map<PeerId, Server>& present() const { return present_; }
   bool is_present(PeerId server) const { return present_.contains(server); }
   Capacities capacities() const;
+  StolenShares stolen_shares() const;
   // How long it is since the server reported, or since a leader said that the server was keeping
   // up.
   Duration silence_of(PeerId server) const;

@@ -11,10 +11,15 @@
 namespace roamtree::balance {
 namespace {
 
+// To lose this share of its time is as bad for a leader as to share its machine with another. A
+// leader stays until some member is better off by that much, so a brief loss moves nothing.
+constexpr float kTheftLikeANeighbour = 0.12F;
+
 // Counts the groups that each server and each machine is to lead.
 class Leads {
  public:
-  explicit Leads(const pb::Directory& directory) : gathers_(directory.topology().gather_leaders()) {
+  Leads(const pb::Directory& directory, const StolenShares& stolen)
+      : gathers_(directory.topology().gather_leaders()) {
     for (const pb::Directory::Server& listed : directory.servers()) {
       servers_[raw(server_id(listed.address()))].machine = listed.machine();
     }
@@ -29,6 +34,11 @@ class Leads {
       server.is_relay = true;
       by_machine_[server.machine] += server.replicas;
     }
+    for (const auto& [id, share] : stolen) {
+      Server& server = servers_[raw(id)];
+      server.handicap =
+          static_cast<int>(share / kTheftLikeANeighbour * static_cast<float>(server.replicas));
+    }
   }
 
   void add(uint64_t leader, int groups) {
@@ -42,7 +52,7 @@ class Leads {
   std::pair<bool, int> cost_of(uint64_t member) {
     const Server& server = servers_[member];
     const int beside_it = by_machine_[server.machine] - server.leads;
-    return {server.is_relay, gathers_ ? beside_it - server.leads : server.leads};
+    return {server.is_relay, gathers_ ? server.handicap + beside_it - server.leads : server.leads};
   }
 
  private:
@@ -51,6 +61,7 @@ class Leads {
     bool is_relay = false;
     int replicas = 0;
     int leads = 0;
+    int handicap = 0;
   };
 
   const bool gathers_;
@@ -61,8 +72,9 @@ class Leads {
 }  // namespace
 
 void choose_leaders(pb::Directory& directory,
-                    absl::FunctionRef<bool(const pb::Directory::Group&)> may_change) {
-  Leads leads(directory);
+                    absl::FunctionRef<bool(const pb::Directory::Group&)> may_change,
+                    const StolenShares& stolen) {
+  Leads leads(directory, stolen);
   for (bool swapped = true; std::exchange(swapped, false);) {
     for (pb::Directory::Group& group : *directory.mutable_groups()) {
       if (GroupId{group.id()} == kTopGroup || !may_change(group)) continue;

@@ -50,6 +50,19 @@ TEST(Leaders, LeaveARelayUnlessAllMembersAreRelays) {
   EXPECT_EQ(range_of(Shares(directory).leads), std::pair(4, 4));
 }
 
+TEST(Leaders, LeaveAMachineThatLosesMuchOfItsTimeAndDoNotHurryBack) {
+  pb::Directory directory = found_cluster(1, make_servers(3), 4);
+  directory.mutable_topology()->set_gather_leaders(true);
+  choose_leaders(directory, any_group);
+  const Members members = members_of(directory.groups(1));
+  choose_leaders(directory, any_group, {{members[0], 0.1F}});
+  EXPECT_EQ(Shares(directory).leads.at(members[0]), 12);
+  choose_leaders(directory, any_group, {{members[0], 0.3F}, {members[1], 0.1F}});
+  EXPECT_EQ(Shares(directory).leads.at(members[2]), 12);
+  choose_leaders(directory, any_group);
+  EXPECT_EQ(Shares(directory).leads.at(members[2]), 12);
+}
+
 TEST(Leaders, SettleAtOnceAtEverySize) {
   for (int count = 3; count <= 40; count++) {
     pb::Directory directory = found_cluster(1, make_servers(count, count < 9 ? 1 : 2), 4);

@@ -221,7 +221,9 @@ std::optional<pb::Directory> Planner::plan(const pb::Directory& directory, Insta
     replace_members(next, layout, lost, transfers);
     layout.grow();
     even_out_replicas(next, layout, transfers);
-    choose_leaders(next, [&](const auto& group) { return layout.is_at_rest(group); });
+    choose_leaders(
+        next, [&](const auto& group) { return layout.is_at_rest(group); },
+        cluster_view_.stolen_shares());
   }
   if (serialize(next) == serialize(directory)) return std::nullopt;
   next.set_version(directory.version() + 1);
