@@ -63,7 +63,9 @@ class FieldReader {
       return true;
     }
     value_ &= 0x7f;
-    for (int shift = 7; shift < 7 * most_bytes && next_ != end_; shift += 7) {
+#pragma GCC unroll 9
+    for (int shift = 7; shift < 7 * most_bytes; shift += 7) {
+      if (next_ == end_) return false;
       const uint64_t byte = static_cast<uint8_t>(*next_++);
       value_ |= (byte & 0x7f) << shift;
       if (byte < 0x80) return true;
