@@ -6,7 +6,6 @@
 #include "base/check.h"
 #include "base/serialize.h"
 #include "base/work.h"
-#include "net/encoder.h"
 #include "net/fields.h"
 
 namespace roamtree::net {
@@ -80,8 +79,8 @@ void Transport::post(PeerId peer, flow::Urgency urgency, const pb::Continuation&
   // Anything else may be passed on, and answered by another server.
   recipient.asks |= continuation.relayed() || (address_.empty() && continuation.group() != 0);
   note_work(continuation.has_check() ? Work::kCheckMessage : Work::kContinuationOut);
-  encode(continuation,
-         add_field(recipient, pb::Packet::kContinuationsFieldNumber, continuation.ByteSizeLong()));
+  continuation.SerializeWithCachedSizesToArray(
+      add_field(recipient, pb::Packet::kContinuationsFieldNumber, continuation.ByteSizeLong()));
 }
 
 pb::Reply& Transport::reply_to(PeerId peer, flow::Urgency urgency) {
@@ -100,12 +99,10 @@ void Transport::finish_reply() {
   if (reply_for_ == nullptr && diverted_to_ == nullptr) return;
   note_work(reply_.updates().empty() ? Work::kReplyOut : Work::kCheckMessage);
   if (diverted_to_ != nullptr) {
-    encode(reply_,
-           append_field(*diverted_to_, pb::Packet::kRepliesFieldNumber, reply_.ByteSizeLong()));
+    reply_.SerializeWithCachedSizesToArray(
+        append_field(*diverted_to_, pb::Packet::kRepliesFieldNumber, reply_.ByteSizeLong()));
   } else {
-    uint8_t* room =
-        room_for_answer(*reply_for_, pb::Packet::kRepliesFieldNumber, reply_.ByteSizeLong());
-    if (room != nullptr) encode(reply_, room);
+    add_answer(*reply_for_, pb::Packet::kRepliesFieldNumber, reply_);
   }
   reply_.Clear();
   reply_for_ = nullptr;
