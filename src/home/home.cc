@@ -31,7 +31,7 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
       expirer_(settings.expiry, leadership_, transport_, server.expiry_budget),
       mirror_service_(settings.feeds, leadership_, responder_, expirer_, transport_, server.random,
                       server.counters),
-      provisional_(settings, leadership_, expirer_, transport_, server.wait_budget),
+      provisional_(settings, leadership_, expirer_, transport_, server.provisional_memory),
       reader_(leadership_, responder_, walker_, mirror_service_, expirer_, provisional_, clock_,
               server.counters, transport_.self(), settings.scan_window_bytes),
       losers_(leadership_, responder_, expirer_, provisional_, server.counters),

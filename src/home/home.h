@@ -61,6 +61,7 @@ class Home {
     balance::LoadMeter& meter;
     ExpiryBudget& expiry_budget;
     std::shared_ptr<WaitBudget> wait_budget;
+    std::shared_ptr<ProvisionalMemory> provisional_memory;
   };
 
   // The parts keep references into `settings`.

@@ -224,10 +224,10 @@ Home* Homes::update_home(replica::Replica& replica) {
     for (pb::Continuation& continuation : waiting) walker_.walk(continuation);
   }
   if (machine.home() == nullptr && replica.leads()) {
-    const Home::ServerParts parts{clock_,          random_,     transport_,    directory_,
-                                  planner_advice_, walker_,     move_channel_, outages_,
-                                  responder_,      recorder_,   counters_,     load_meter_,
-                                  expiry_budget_,  wait_budget_};
+    const Home::ServerParts parts{clock_,          random_,      transport_,         directory_,
+                                  planner_advice_, walker_,      move_channel_,      outages_,
+                                  responder_,      recorder_,    counters_,          load_meter_,
+                                  expiry_budget_,  wait_budget_, provisional_memory_};
     machine.set_home(std::make_unique<Home>(replica, machine.group(), settings_, parts));
   }
   return machine.home();

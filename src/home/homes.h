@@ -68,6 +68,8 @@ class Homes final : private walk::LocalHomes {
   balance::Recorder recorder_;
   ExpiryBudget expiry_budget_;
   const std::shared_ptr<WaitBudget> wait_budget_ = std::make_shared<WaitBudget>();
+  const std::shared_ptr<ProvisionalMemory> provisional_memory_ =
+      std::make_shared<ProvisionalMemory>();
   walk::Walker walker_;
   MoveChannel move_channel_;
   OutageTracker outages_;

@@ -12,12 +12,29 @@ const Bound kMostBytes{"bytes of provisional replies", 8 << 20, /*least=*/1};
 // The transport cannot count a batch against its link yet, so it must be small enough not to clog
 // it.
 const Bound kMostBatchBytes{"bytes in a batch of replies", 256 << 10, /*least=*/64};
-constexpr size_t kMostSpareBuffers = 32;
-constexpr size_t kLargestSpareBytes = 32 << 10;
+// Buffers are used again, since one that grows from nothing is copied several times.
+constexpr size_t kMostSpareBytes = 4 << 20;
+constexpr size_t kMostSpareBuffers = 256;
 // How often a home that keeps replies looks whether it is still followed.
 constexpr Duration kLeaseCheckInterval = 10ms;
 
 }  // namespace
+
+std::string ProvisionalMemory::take_buffer() {
+  if (spares_.empty()) return {};
+  std::string buffer = std::move(spares_.back());
+  spares_.pop_back();
+  spare_bytes_ -= buffer.capacity();
+  return buffer;
+}
+
+void ProvisionalMemory::give_back(std::string buffer) {
+  if (spares_.size() == kMostSpareBuffers || spare_bytes_ + buffer.capacity() > kMostSpareBytes)
+    return;
+  buffer.clear();
+  spare_bytes_ += buffer.capacity();
+  spares_.push_back(std::move(buffer));
+}
 
 ProvisionalAnswers::~ProvisionalAnswers() {
   for (Batch& batch : fresh_) recycle(batch);
@@ -25,13 +42,9 @@ ProvisionalAnswers::~ProvisionalAnswers() {
 }
 
 std::string* ProvisionalAnswers::begin(PeerId sender, uint64_t flush) {
-  if (kMostBytes.is_reached_by(budget_->provisional_bytes)) return nullptr;
+  if (kMostBytes.is_reached_by(memory_->bytes)) return nullptr;
   if (fresh_.empty() || fresh_.back().recipient != sender || fresh_.back().flush != flush) {
-    fresh_.push_back({.recipient = sender, .flush = flush});
-    if (!spare_buffers_.empty()) {
-      fresh_.back().replies = std::move(spare_buffers_.back());
-      spare_buffers_.pop_back();
-    }
+    fresh_.push_back({.recipient = sender, .flush = flush, .replies = memory_->take_buffer()});
   }
   if (kMostBatchBytes.is_reached_by(fresh_.back().bytes)) return nullptr;
   open_ = &fresh_.back();
@@ -42,7 +55,7 @@ void ProvisionalAnswers::end() {
   if (open_ == nullptr) return;
   transport_.finish_reply();
   Batch& batch = *std::exchange(open_, nullptr);
-  budget_->provisional_bytes += batch.replies.size() - batch.bytes;
+  memory_->bytes += batch.replies.size() - batch.bytes;
   batch.bytes = batch.replies.size();
 }
 
@@ -149,12 +162,8 @@ void ProvisionalAnswers::send(Batch& batch) {
 }
 
 void ProvisionalAnswers::recycle(Batch& batch) {
-  budget_->provisional_bytes -= batch.bytes;
-  if (spare_buffers_.size() >= kMostSpareBuffers || batch.replies.capacity() > kLargestSpareBytes) {
-    return;
-  }
-  batch.replies.clear();
-  spare_buffers_.push_back(std::move(batch.replies));
+  memory_->bytes -= batch.bytes;
+  memory_->give_back(std::move(batch.replies));
 }
 
 }  // namespace roamtree::home

@@ -18,24 +18,38 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "home/expirer.h"
 #include "home/leadership.h"
-#include "home/wait_queue.h"
 
 namespace roamtree::home {
+
+// What the homes of one server share. They own it jointly, since they may outlive Homes.
+class ProvisionalMemory {
+ public:
+  std::string take_buffer();
+  void give_back(std::string buffer);
+
+  // Of the replies that they keep.
+  size_t bytes = 0;
+
+ private:
+  std::vector<std::string> spares_;
+  size_t spare_bytes_ = 0;
+};
 
 class ProvisionalAnswers {
  public:
   ProvisionalAnswers(const Settings& settings, Leadership& leadership, const Expirer& expirer,
-                     net::Transport& transport, std::shared_ptr<WaitBudget> budget)
+                     net::Transport& transport, std::shared_ptr<ProvisionalMemory> memory)
       : settings_(settings),
         leadership_(leadership),
         expirer_(expirer),
         transport_(transport),
-        budget_(std::move(budget)) {}
+        memory_(std::move(memory)) {}
   ProvisionalAnswers(const ProvisionalAnswers&) = delete;
   ProvisionalAnswers& operator=(const ProvisionalAnswers&) = delete;
   ~ProvisionalAnswers();
@@ -65,7 +79,7 @@ class ProvisionalAnswers {
     uint64_t judged_at_ms = 0;
     raft::ReadTicket ticket{};
     std::string replies;
-    // How much of them the budget counts.
+    // How much of them `memory_` counts.
     size_t bytes = 0;
   };
 
@@ -81,14 +95,13 @@ class ProvisionalAnswers {
   Leadership& leadership_;
   const Expirer& expirer_;
   net::Transport& transport_;
-  const std::shared_ptr<WaitBudget> budget_;
+  const std::shared_ptr<ProvisionalMemory> memory_;
 
   // This turn's batches. Only the last may be open.
   std::vector<Batch> fresh_;
   Batch* open_ = nullptr;
   // Those that wait for the home's round, in the order of their tickets.
   std::deque<Batch> kept_;
-  std::vector<std::string> spare_buffers_;
 };
 
 }  // namespace roamtree::home

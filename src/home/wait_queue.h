@@ -22,8 +22,6 @@ namespace roamtree::home {
 struct WaitBudget {
   // The memory that their continuations take.
   size_t bytes = 0;
-  // And that of the replies which wait for a majority (home/provisional_answers.h).
-  size_t provisional_bytes = 0;
   // When this turn must stop retrying continuations, and get on with its heartbeats.
   Instant retry_until = kNever;
 };
