@@ -24,7 +24,25 @@ std::optional<uint64_t> count_rows(tree::NodeSource& nodes, NodeId id) {
 
 }  // namespace
 
+void OwnedBranches::make_index() const {
+  std::optional<const OwnedBranch*> first;
+  Index::Flat::Boundaries boundaries;
+  for (const auto& [low, owned] : by_low_) {
+    (low.empty() ? first : boundaries.emplace_back(low, std::nullopt).second) = &owned;
+  }
+  index_.flat.emplace(first, boundaries);
+}
+
+OwnedBranches::Map& OwnedBranches::change_map() {
+  index_ = {};
+  return by_low_;
+}
+
 const OwnedBranch* OwnedBranches::find(Position at) const {
+  if (!index_.flat && ++index_.searches_without > by_low_.size()) make_index();
+  if (const auto owned = index_.flat ? index_.flat->find(at.key) : std::nullopt) {
+    return at.within({}, high_of(**owned)) ? *owned : nullptr;
+  }
   const auto found = find_interval(by_low_, at, high_of);
   return found == by_low_.end() ? nullptr : &found->second;
 }
@@ -126,7 +144,7 @@ bool OwnedBranches::unseal(tree::Edit& edit, GroupId target) {
 }
 
 void OwnedBranches::forget_sealed(GroupId target) {
-  by_low_.erase(partner(target).sealed->low);
+  change_map().erase(partner(target).sealed->low);
   partners_[target].sealed.reset();
 }
 
@@ -149,7 +167,7 @@ std::optional<uint64_t> OwnedBranches::settle(tree::Edit& edit, const pb::Settle
   // `last_received` stays. It is still evidence of what this group adopted, should this rescue be
   // cut short and run again.
   for (auto& [group, partner] : partners_) partner.sealed.reset();
-  for (const auto& [low, kept] : std::exchange(by_low_, {})) {
+  for (const auto& [low, kept] : std::exchange(change_map(), {})) {
     if (add(edit, {.branch = kept.branch, .epoch = epoch}) == nullptr) return std::nullopt;
   }
   return dropped;
@@ -162,7 +180,7 @@ std::optional<uint64_t> OwnedBranches::give_up(tree::Edit& edit, const KeyRange&
   if (!pieces) return std::nullopt;
   const std::optional<uint64_t> rows = count_rows(edit, pieces->middle.root);
   if (!rows || !edit.drop(pieces->middle)) return std::nullopt;
-  by_low_.erase(std::string(owned->branch.range.low));
+  change_map().erase(std::string(owned->branch.range.low));
   if (pieces->left) put({.branch = *pieces->left});
   if (pieces->right) put({.branch = *pieces->right});
   return rows;
@@ -171,8 +189,8 @@ std::optional<uint64_t> OwnedBranches::give_up(tree::Edit& edit, const KeyRange&
 // The new branch replaces any that it overlaps.
 void OwnedBranches::put(OwnedBranch owned) {
   const KeyRange range = owned.branch.range;
-  erase_overlapping(by_low_, range.low, range.high, high_of, [](const OwnedBranch&) {});
-  by_low_.emplace(range.low, std::move(owned));
+  erase_overlapping(change_map(), range.low, range.high, high_of, [](const OwnedBranch&) {});
+  change_map().emplace(range.low, std::move(owned));
 }
 
 void OwnedBranches::save(pb::SavedGroup& saved) const {
