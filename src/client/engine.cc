@@ -181,6 +181,7 @@ Instant Engine::turn() {
   wake = std::min(wake, discovery_.turn());
   wake = std::min(wake, locator_.turn());
   if (windows_.has_room_for_queued()) wake = now;
+  wake = std::min(wake, walker_.witnesses().ask(now));
   report_.send_if_due(transport_, now);
   working.reset();
   // No answer is on its way, so callers that wait for theirs have nothing more to add.

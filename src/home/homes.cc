@@ -129,6 +129,7 @@ Instant Homes::turn() {
   if (load_balancer_.replace_declined_moves(homes, now)) wake = now;
   const uint64_t requests_ended = walker_.counters().requests_ended;
   wake = std::min(wake, walker_.turn());
+  wake = std::min(wake, walker_.witnesses().ask(now));
   taken_ |= walker_.counters().requests_ended != requests_ended;
   // A message or continuation for a home that has already had its turn needs another turn at once.
   return move_channel_.has_local() || taken_ ? clock_.now() : wake;

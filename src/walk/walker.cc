@@ -472,8 +472,7 @@ Instant Walker::turn() {
     delivering_.Clear();
   }
   ranges_.end_turn(now);
-  return std::min(
-      {witnesses().ask(now), checks_.next_due(), fetches_.empty() ? kNever : next_sweep_});
+  return std::min(checks_.next_due(), fetches_.empty() ? kNever : next_sweep_);
 }
 
 }  // namespace roamtree::walk

@@ -19,17 +19,25 @@ constexpr Duration kProbeInterval = 500ms;
 
 void WitnessQuestions::ask(PeerId server, GroupId group, Instant now) {
   std::vector<Question>& open = servers_[server].open;
-  auto& leaving = *transport_.to(server).mutable_witness_questions();
-  const uint64_t nonce = salt_ + transport_.next_flush();
-  if (open.empty() || open.back().nonce != nonce || leaving.empty()) {
+  if (std::ranges::count(unsent_, server) == 0) {
+    unsent_.push_back(server);
     if (open.size() == kMostOpenQuestions) open.erase(open.begin());
-    // The packet has been lost with its link.
-    if (!open.empty() && open.back().nonce == nonce) open.pop_back();
-    open.push_back({.nonce = nonce, .flush = transport_.next_flush(), .asked_at = now});
-    leaving.Add()->set_nonce(nonce);
+    open.push_back({.flush = transport_.next_flush(), .asked_at = now});
+    // This schedules its packet, which makes the server the first choice for other groups.
+    transport_.to(server);
   }
   open.back().groups.push_back(group);
-  leaving.rbegin()->add_groups(raw(group));
+}
+
+void WitnessQuestions::send() {
+  if (!unsent_.empty() && salt_ == 0) salt_ = random_.next();
+  for (const PeerId server : unsent_) {
+    Question& question = servers_[server].open.back();
+    pb::WitnessQuestion& message = *transport_.to(server).add_witness_questions();
+    message.set_nonce(question.nonce.emplace(salt_ + question.flush));
+    for (const GroupId group : question.groups) message.add_groups(raw(group));
+  }
+  unsent_.clear();
 }
 
 std::optional<WitnessQuestions::Question> WitnessQuestions::close(PeerId server,
@@ -38,7 +46,7 @@ std::optional<WitnessQuestions::Question> WitnessQuestions::close(PeerId server,
   const auto found = servers_.find(server);
   if (found == servers_.end()) return std::nullopt;
   std::vector<Question>& open = found->second.open;
-  const auto answered = std::ranges::find(open, answer.nonce(), &Question::nonce);
+  const auto answered = std::ranges::find(open, std::optional(answer.nonce()), &Question::nonce);
   if (answered == open.end() || std::ssize(answered->groups) != answer.digests_size()) {
     return std::nullopt;
   }

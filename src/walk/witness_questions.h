@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/random.h"
 #include "net/transport.h"
 
 namespace roamtree::walk {
@@ -20,21 +21,23 @@ inline constexpr int kMostOpenQuestions = 256;
 class WitnessQuestions {
  public:
   struct Question {
-    uint64_t nonce = 0;
+    // Empty until it has been sent.
+    std::optional<uint64_t> nonce;
     // The question left in this flush of the transport, or in a later one.
     uint64_t flush = 0;
     Instant asked_at;
     absl::InlinedVector<GroupId, 6> groups;
   };
 
-  explicit WitnessQuestions(net::Transport& transport) : transport_(transport) {}
+  WitnessQuestions(Random& random, net::Transport& transport)
+      : random_(random), transport_(transport) {}
 
   // Nonces are made from this, so that no other process, and no copy of this one, has the same.
   void set_salt(uint64_t salt) { salt_ = salt; }
-  bool has_salt() const { return salt_ != 0; }
 
-  // Adds the group to the question that the server gets at the next flush.
+  // Adds the group to the question that the server gets from the next `send`.
   void ask(PeerId server, GroupId group, Instant now);
+  void send();
   // The question that this answers, if it is open. Those before it are given up.
   std::optional<Question> close(PeerId server, const pb::WitnessAnswer& answer, Instant now);
 
@@ -54,9 +57,11 @@ class WitnessQuestions {
     Instant probe_at{};
   };
 
+  Random& random_;
   net::Transport& transport_;
   uint64_t salt_ = 0;
   absl::flat_hash_map<PeerId, Server> servers_;
+  std::vector<PeerId> unsent_;
 };
 
 }  // namespace roamtree::walk

@@ -52,7 +52,8 @@ Witnesses::Word& Witnesses::Group::word_of(PeerId witness) {
 
 // ---- Asking ----
 
-void Witnesses::note_read(PeerId home, GroupId group) {
+void Witnesses::note_other_read(PeerId home, GroupId group) {
+  last_read_ = {group, home};
   if (local_homes_ == nullptr && directory_.gap() > 0ns) return;
   auto found = groups_.find(group);
   if (found == groups_.end()) {
@@ -71,6 +72,8 @@ Instant Witnesses::ask(Instant now) {
     for (const auto& [group, home] : read_) choose_witnesses(group, home, now);
   }
   read_.clear();
+  last_read_ = {};
+  questions_.send();
   Instant wake = kNever;
   for (const auto& kept : waiting_) wake = std::min(wake, kept->due_at);
   return wake;
@@ -94,7 +97,6 @@ void Witnesses::choose_witnesses(GroupId id, PeerId home, Instant now) {
     if (const std::optional<Duration> delay = questions_.delay_of(member, now)) {
       prompt.emplace_back(!transport_.has_packet_for(member), *delay, member);
     } else {
-      if (!questions_.has_salt()) renumber(random_.next());
       questions_.probe(member, id, now);
     }
   }
@@ -110,7 +112,6 @@ void Witnesses::choose_witnesses(GroupId id, PeerId home, Instant now) {
 }
 
 void Witnesses::ask(Word& word, GroupId id, Instant now) {
-  if (!questions_.has_salt()) renumber(random_.next());
   if (std::exchange(word.asked, transport_.next_flush()) == transport_.next_flush()) return;
   questions_.ask(word.witness, id, now);
 }

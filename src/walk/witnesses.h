@@ -48,15 +48,17 @@ class Witnesses {
   Witnesses(const Clock& clock, Random& random, net::Transport& transport,
             const routing::Directory& directory, LocalHomes* local_homes)
       : clock_(clock),
-        random_(random),
         transport_(transport),
         directory_(directory),
-        local_homes_(local_homes) {}
+        local_homes_(local_homes),
+        questions_(random, transport) {}
 
   // A read, or a write that may be answered as one, has been posted to its home.
-  void note_read(PeerId home, GroupId group);
-  // Asks the witnesses for this turn's reads. Call it before the transport's flush. Returns when
-  // `give_up_late` should next be called.
+  void note_read(PeerId home, GroupId group) {
+    if (last_read_ != std::pair(group, home)) note_other_read(home, group);
+  }
+  // Asks the witnesses for this turn's reads. Call it once, just before the transport's flush.
+  // Returns when `give_up_late` should next be called.
   Instant ask(Instant now);
   // Answers a packet's questions, and takes its answers and its provisional replies.
   void receive(pb::Packet& packet, Instant now);
@@ -98,6 +100,7 @@ class Witnesses {
   };
   enum class Verdict { kConfirms, kDenies, kTooLate, kAwaited, kNotAsked };
 
+  void note_other_read(PeerId home, GroupId group);
   void choose_witnesses(GroupId id, PeerId home, Instant now);
   void ask(Word& word, GroupId id, Instant now);
   void answer_questions(const pb::Packet& packet);
@@ -111,15 +114,15 @@ class Witnesses {
   void refuse(Kept& kept, pb::Reply::Status status);
 
   const Clock& clock_;
-  Random& random_;
   net::Transport& transport_;
   const routing::Directory& directory_;
   LocalHomes* const local_homes_;
 
-  WitnessQuestions questions_{transport_};
+  WitnessQuestions questions_;
   absl::flat_hash_map<GroupId, Group> groups_;
   // Where this turn's reads go.
   std::vector<std::pair<GroupId, PeerId>> read_;
+  std::pair<GroupId, PeerId> last_read_;
   std::vector<std::unique_ptr<Kept>> waiting_;
   std::vector<std::unique_ptr<Kept>> settled_;
   // These keep their memory for later replies.
