@@ -44,6 +44,45 @@ bool step_clock(Nemesis& nemesis) {
   return true;
 }
 
+std::vector<Host*> other_servers(const Host* host, Cluster& cluster) {
+  std::vector<Host*> others;
+  for (SimulatedServer& server : cluster.servers()) {
+    if (&server.host() != host) others.push_back(&server.host());
+  }
+  return others;
+}
+
+// One hypervisor pauses both, so the client has no reason to doubt the home when they wake. It then
+// reads a key that another client has written meanwhile.
+bool pause_a_home_and_its_client(Nemesis& nemesis) {
+  Cluster& cluster = nemesis.cluster;
+  const std::string& key = nemesis.random.pick(nemesis.workload.keys());
+  SimulatedClient& reader = nemesis.random.pick(cluster.clients());
+  const auto server = std::ranges::find_if(
+      cluster.servers(), [&](SimulatedServer& each) { return each.believes_it_is_home_of(key); });
+  if (server == cluster.servers().end() || server->host().paused() || reader.host().paused()) {
+    return false;
+  }
+  Host& home = server->host();
+  spdlog::info("{} and {} are paused, and their clocks stop", home.address(),
+               reader.host().address());
+  home.freeze();
+  reader.host().freeze();
+  const Duration election = nemesis.model.raft().election_max;
+  nemesis.cut_for(3 * election, other_servers(&home, cluster), {&home});
+  nemesis.after(3 * election / 2, [&nemesis, &key] {
+    for (SimulatedClient& writer : nemesis.cluster.clients()) {
+      if (!writer.host().paused()) nemesis.workload.overwrite(writer, key);
+    }
+  });
+  nemesis.after(5 * election / 2, [&nemesis, &home, &reader, &key] {
+    home.resume();
+    reader.host().resume();
+    nemesis.workload.look_up(reader, key);
+  });
+  return true;
+}
+
 // A virtual machine is paused with its clocks, so a home cannot tell that its lease has ended.
 bool pause_with_clocks(Nemesis& nemesis) {
   Cluster& cluster = nemesis.cluster;
@@ -55,11 +94,8 @@ bool pause_with_clocks(Nemesis& nemesis) {
   const Duration election = nemesis.model.raft().election_max;
   const Duration length = nemesis.draw_length() + nemesis.random.between(0s, 3 * election);
   // Its peers repeat what it missed at times of their own, so a client may reach it first.
-  std::vector<Host*> peers;
-  for (SimulatedServer& server : cluster.servers()) {
-    if (&server.host() != host) peers.push_back(&server.host());
-  }
-  nemesis.cut_for(length + nemesis.random.between(0s, election), peers, {host});
+  nemesis.cut_for(length + nemesis.random.between(0s, election), other_servers(host, cluster),
+                  {host});
   // The wall clock is put right at once, or after a while if it is no further off than a step.
   const bool stays_behind =
       nemesis.random.chance(0.3) && length <= nemesis.model.cluster.server.home.retention / 8;
@@ -241,6 +277,7 @@ Faults clock_faults() {
           {"most clocks step together", step_most_clocks},
           {"most clocks step, and the time is reset", step_most_clocks_and_reset},
           {"pause in which the clocks stop", pause_with_clocks},
+          {"a home and a client pause together", pause_a_home_and_its_client},
           {"time reset", reset_time},
           {"all clocks skip ahead", skip_ahead}};
 }

@@ -44,6 +44,14 @@ std::optional<replica::Status> SimulatedServer::status_of(GroupId group) {
   return replica->status();
 }
 
+bool SimulatedServer::believes_it_is_home_of(const std::string& key) {
+  const auto leads_key = [&](const replica::Replica* replica) {
+    return replica->leads() &&
+           home::group_of(*replica).owned_branches().find_served(key) != nullptr;
+  };
+  return running() && std::ranges::any_of(server_->replicas().replicas(), leads_key);
+}
+
 bool SimulatedServer::has_holds() {
   const auto leads_holds = [](const replica::Replica* replica) {
     return replica->leads() && home::group_of(*replica).earliest_expiry_ms() != tree::kNoExpiry;

@@ -34,6 +34,7 @@ class SimulatedServer final : private Process {
   std::optional<replica::Status> status_of(GroupId group);
   // Whether a group that it leads has a row that will expire.
   bool has_holds();
+  bool believes_it_is_home_of(const std::string& key);
 
   void start();
   void start_trusting_disk();

@@ -5,6 +5,7 @@ namespace roamtree::sim {
 namespace {
 
 const check::Call kLookUp{.kind = check::Kind::kGet, .key = "seat"};
+const check::Call kInsert{.kind = check::Kind::kInsert, .key = "seat", .value = "carol"};
 // The longest on a quick network.
 constexpr Duration kRoundTrip = 2200us;
 
@@ -43,15 +44,14 @@ class Witness : public testing::Test {
     ASSERT_LE(time_of_a_lookup(), kRoundTrip);
   }
 
-  // The home, which is frozen, wakes to the reader's lookup, and hears from nobody else for 20 ms.
-  Result read_as_the_home_wakes(Trap& from_others) {
-    const std::optional<Result>& read = reader.begin(kLookUp);
+  // The home, which is frozen, wakes to the reader's call, and hears from nobody else for 20 ms.
+  Result call_as_the_home_wakes(const check::Call& call, Trap& from_others) {
+    const std::optional<Result>& read = reader.begin(call);
     cluster.wait(2ms);
     home->host().resume();
     cluster.wait(20ms);
     from_others.release();
     EXPECT_TRUE(cluster.wait_for(read));
-    EXPECT_GT(provisional_replies, 0);
     return read.value_or(Result{});
   }
 
@@ -74,7 +74,24 @@ class Witness : public testing::Test {
 TEST_F(Witness, DeniesAHomeThatWasDeposedInItsSleep) {
   Trap& from_others = freeze_the_home();
   ASSERT_TRUE(writer.put("seat", "bob").ok());
-  EXPECT_EQ(read_as_the_home_wakes(from_others).value, "bob");
+  EXPECT_EQ(call_as_the_home_wakes(kLookUp, from_others).value, "bob");
+  EXPECT_GT(provisional_replies, 0);
+}
+
+TEST_F(Witness, DeniesTheNoOfADeposedHomeToAWrite) {
+  Trap& from_others = freeze_the_home();
+  ASSERT_TRUE(writer.erase("seat").ok());
+  EXPECT_EQ(call_as_the_home_wakes(kInsert, from_others).outcome, Outcome::kDone);
+}
+
+// The pause is shorter than the grace that a read has, and a write has none.
+TEST_F(Witness, NoWriteLosesToAHoldThatHasJustEnded) {
+  ASSERT_TRUE(writer.put("seat", "held", {.ttl = 50ms}).ok());
+  Trap& from_others = freeze_the_home();
+  cluster.wait(70ms);
+  cluster.set_wall_error(home->host(), -70ms);
+  EXPECT_EQ(call_as_the_home_wakes(kInsert, from_others).outcome, Outcome::kDone);
+  cluster.set_wall_error(home->host(), 0s);
 }
 
 TEST_F(Witness, ItsClockDeniesAHoldThatEndedWhileTheHomeSlept) {
@@ -83,7 +100,8 @@ TEST_F(Witness, ItsClockDeniesAHoldThatEndedWhileTheHomeSlept) {
   Trap& from_others = freeze_the_home();
   cluster.wait(220ms);
   cluster.set_wall_error(home->host(), -220ms);
-  EXPECT_EQ(read_as_the_home_wakes(from_others).outcome, Outcome::kNo);
+  EXPECT_EQ(call_as_the_home_wakes(kLookUp, from_others).outcome, Outcome::kNo);
+  EXPECT_GT(provisional_replies, 0);
   cluster.set_wall_error(home->host(), 0s);
 }
 
@@ -127,6 +145,18 @@ TEST_F(Witness, AClientThatReachesOnlyTheHomeWaitsOnceAndIsThenServedByIt) {
   for (SimulatedServer* follower : followers) cluster.cut_between(reader.host(), follower->host());
   EXPECT_LE(time_of_a_lookup(), 70ms);
   EXPECT_LE(slowest_of_lookups(500), 2 * kRoundTrip);
+}
+
+TEST_F(Witness, ARelayThatIsAVoterIsItsOwn) {
+  relay_around("seat", cluster);
+  cluster.wait(3s);
+  slowest_of_lookups(500);
+  const Trap& questions = cluster.intercept(
+      [](const Message& message) { return !message.packet.witness_questions().empty(); });
+  cluster.wait(20ms);
+  EXPECT_LE(time_of_a_lookup(), 2 * kRoundTrip);
+  EXPECT_GT(total_of("relayed", cluster), 400);
+  EXPECT_EQ(questions.caught(), 0);
 }
 
 TEST_F(Witness, OneThatIsRecoveringConfirmsNothing) {

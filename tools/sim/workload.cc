@@ -97,6 +97,14 @@ void Workload::begin(SimulatedClient& client, Call call, std::function<void()> t
   });
 }
 
+void Workload::look_up(SimulatedClient& client, const std::string& key) {
+  if (!stopped_) begin(client, {.kind = Kind::kGet, .key = key}, [] {});
+}
+
+void Workload::overwrite(SimulatedClient& client, const std::string& key) {
+  if (!stopped_) begin(client, {.kind = Kind::kPut, .key = key, .value = draw_value()}, [] {});
+}
+
 // If the call is a write to be raced, begins the first reads, and returns what begins the second.
 // Reads that begin together share a version check, which is routed by the first of them.
 std::function<void()> Workload::race(const Call& call) {
@@ -107,8 +115,7 @@ std::function<void()> Workload::race(const Call& call) {
   for (std::string& key : keys) key = random_.pick(keys_);
   keys.push_back(call.steps.empty() ? call.key : random_.pick(call.steps).key);
   const auto read = [this, &reader = random_.pick(cluster_.clients()), keys] {
-    if (stopped_) return;
-    for (const std::string& key : keys) begin(reader, {.kind = Kind::kGet, .key = key}, [] {});
+    for (const std::string& key : keys) look_up(reader, key);
   };
   // An early read would also correct the reader's route, and a stale route is a race of its own.
   if (random_.chance(0.5)) read();

@@ -81,6 +81,10 @@ class Workload {
   // Between two keys, or open at either end. Never empty.
   KeyRange draw_range();
 
+  // Each adds one call to the client's usual ones.
+  void overwrite(SimulatedClient& client, const std::string& key);
+  void look_up(SimulatedClient& client, const std::string& key);
+
   // Sets every client going.
   void start();
   // Calls in flight carry on.
