@@ -33,6 +33,12 @@ Dating it by the earlier is unsafe, since the third may side with the later. Hav
 So the patience ends when a hold needs a date, and that hold waits for two round trips. A stray member that answers nothing cannot be anchored, and has confirmed no call, so its vote is left out.
 `DoubtfulTime.AHoldGainsNothingByWhatClocksLostBeforeItWasTaken` has the case.
 
+## Ahead of right clocks after an outage
+
+In one run of `passing-faults`, a load skipped 11 rows that had over 50 ms left, just after an outage that counted as nothing. New anchors put the votes a round trip behind the last stamp, and the relabelling then took the *votes* to the wall clocks.
+So the stamp passed them by that round trip. Holds with a time to live moved with it, but a loaded row has a Unix time. The relabelling now stops short by that much.
+The cause was inferred from the run's log, and `RebootsWithNoTimeDaemon.LeaveNoGroupAheadOfRightClocks` then showed it. The seed itself cannot be replayed on other code.
+
 ## A review of the last fixes of 0.5.0
 
 | Fix | Found |

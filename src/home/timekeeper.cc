@@ -226,7 +226,13 @@ int64_t Timekeeper::judge_wall_clocks(const Votes& votes, pb::Timekeeping& wante
     if (off_ms <= settings_.least_relabelling / 1ms) relabel(0, wanted);
     return 0;
   }
-  if (wanted.walls() == Walls::UNCOMPARED) return std::max<int64_t>(lead_ms, 0);
+  if (wanted.walls() == Walls::UNCOMPARED) {
+    // New anchors are a round trip behind the last stamp, which must not pass the wall clocks.
+    const int64_t voted_ms =
+        clock_.steady().ms + votes.reached_by_most(&Votes::Vote::least_ahead_ms);
+    const int64_t beyond_ms = static_cast<int64_t>(leadership_.time_ms()) - voted_ms;
+    return std::max<int64_t>(lead_ms - std::max<int64_t>(beyond_ms, 0), 0);
+  }
   if (wanted.walls() == Walls::STAYED_BEHIND && lead_ms < 0) return 0;
   const Walls::Walls side = lead_ms > 0 ? Walls::AHEAD : Walls::BEHIND;
   if (wanted.walls() != side || wanted.walls_since_ms() == 0) {

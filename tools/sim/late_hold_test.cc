@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "home/group_state_machine.h"
 #include "sim/late_holds.h"
 #include "sim/testing.h"
 #include "sim/time_story.h"
@@ -164,6 +165,35 @@ TEST_P(RebootsWithNoTimeDaemon, LengthenAHoldOnlyByTheTimeThatNoMajorityMeasured
   EXPECT_GE(late / 1ms, 0);
   EXPECT_LE(late / 1ms, most_late / 1ms);
   EXPECT_EQ(cluster.check_history(), "");
+}
+
+// Members are anchored a round trip behind the last stamp, which must not pass the wall clocks when
+// their votes are relabelled. A loaded row would end early.
+TEST_P(RebootsWithNoTimeDaemon, LeaveNoGroupAheadOfRightClocks) {
+  found(cluster);
+  cluster.wait(1s);
+  // A group that has logged nothing since its first anchors has no stamp.
+  ASSERT_TRUE(cluster.add_client().put("seat", "alice").ok());
+  for (SimulatedServer& server : cluster.servers()) {
+    server.cut_power();
+    for (SimulatedServer& to : cluster.servers()) {
+      cluster.world().fabric.set_lag(server.host(), to.host(), random.between(20ms, 50ms));
+    }
+  }
+  cluster.wait(3s);
+  for (SimulatedServer& server : cluster.servers()) server.start();
+  cluster.world().scheduler.after(random.between(500ms, 1500ms),
+                                  [&] { cluster.world().fabric.clear_lags(); });
+  Duration most_ahead = Duration::min();
+  for (int look = 0; look < 2000; look++) {
+    cluster.wait(4ms);
+    for (const replica::Replica* replica : cluster.servers()[0].process().replicas().replicas()) {
+      const WallTime time = from_unix_ms(home::group_of(*replica).time().now_ms());
+      most_ahead = std::max<Duration>(most_ahead, time - cluster.right_time());
+    }
+  }
+  EXPECT_LE(most_ahead / 1ms, 1);
+  EXPECT_GE(most_ahead / 1ms, -500);
 }
 
 // Of two clocks the earlier counts, and the check must know that one of them has stopped.
