@@ -93,6 +93,9 @@ std::optional<pb::Topology> TopologyPlanner::plan(const pb::Directory& directory
 
   const TopologySettings& settings = settings_.topology;
   const std::vector<TopologyServer> servers = candidates(directory);
+  // The planner is the likelier one to be cut off, and must not send all clients to the few that it
+  // hears.
+  if (!to_fix_ && !hears_most(directory)) return std::nullopt;
   pb::Topology next = directory.topology();
   Demand demand = highest_demand(demand_on(servers), now);
   const bool knows_demand = listened >= 2 * settings.settling_time;
@@ -122,6 +125,15 @@ std::optional<pb::Topology> TopologyPlanner::plan(const pb::Directory& directory
     }
   }
   return std::nullopt;
+}
+
+bool TopologyPlanner::hears_most(const pb::Directory& directory) const {
+  ptrdiff_t margin = 0;
+  for (const pb::Directory::Group& group : directory.groups()) {
+    for (const uint64_t member : group.members())
+      margin += heard_.contains(PeerId{member}) ? 1 : -1;
+  }
+  return margin > 0;
 }
 
 std::vector<TopologyServer> TopologyPlanner::candidates(const pb::Directory& directory) const {

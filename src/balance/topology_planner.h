@@ -40,6 +40,7 @@ class TopologyPlanner {
     Instant at{};
   };
 
+  bool hears_most(const pb::Directory& directory) const;
   std::vector<TopologyServer> candidates(const pb::Directory& directory) const;
   Demand highest_demand(Demand present, Instant now);
 

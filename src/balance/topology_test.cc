@@ -62,7 +62,7 @@ class TopologyTest : public ::testing::Test {
   int run_for(Duration length) {
     int changes = 0;
     for (const Instant end = now + length; now < end; now += settings.period_for(120)) {
-      for (int index = 0; index < directory.servers_size(); index++) {
+      for (int index = 0; index < reporting; index++) {
         pb::PlannerAdvice advice;
         if (server_id(directory.servers(index).address()) == silent) continue;
         planner->hear(report_of(index), directory, now, advice);
@@ -91,6 +91,7 @@ class TopologyTest : public ::testing::Test {
   uint32_t rate = 0;
   uint32_t delay_us = 0;
   uint32_t leaders_busy = 0;
+  int reporting = 120;
   PeerId silent = kNobody;
   PeerId delayed = kNobody;
   PeerId robbed = kNobody;
@@ -143,6 +144,12 @@ TEST_F(TopologyTest, ANewOrPausedPlannerKeepsWhatItFinds) {
   planner = std::make_unique<TopologyPlanner>(settings, random, now);
   EXPECT_FALSE(planner->plan(directory, now));
   EXPECT_EQ(run_for(5s), 0);
+}
+
+TEST_F(TopologyTest, APlannerThatHearsFewServersChangesNothing) {
+  surge();
+  reporting = 6;
+  EXPECT_EQ(run_for(30s), 0);
 }
 
 TEST_F(TopologyTest, OnlyALostOrSlowRelayIsReplaced) {

@@ -16,9 +16,9 @@ void Callers::note_operations(LinkId link, PeerId sender, size_t operations) {
     forwarded_ += operations;
     return;
   }
-  packets_++;
   operations_ += operations;
   Client& client = hear(link, sender);
+  client.packets++;
   if (client.told_version != directory_.topology().version()) notify(client);
 }
 
@@ -52,10 +52,18 @@ const pb::CallerCounts& Callers::count(Instant now) {
   const auto take_rate = [&](uint64_t& total) {
     return static_cast<uint32_t>(static_cast<double>(std::exchange(total, 0)) / seconds);
   };
-  counts_.set_clients(clients_.size());
+  uint64_t packets = 0;
+  uint64_t squares = 0;
+  for (auto& [link, client] : clients_) {
+    packets += client.packets;
+    squares += client.packets * client.packets;
+    client.packets = 0;
+  }
+  // Kish's effective sample size, rounded.
+  counts_.set_clients(squares == 0 ? 0 : (packets * packets + squares / 2) / squares);
   counts_.set_attached(
       std::ranges::count_if(clients_, [](const auto& entry) { return entry.second.is_attached; }));
-  counts_.set_packets_per_s(take_rate(packets_));
+  counts_.set_packets_per_s(take_rate(packets));
   counts_.set_operations_per_s(take_rate(operations_));
   counts_.set_forwarded_per_s(take_rate(forwarded_));
   return counts_;

@@ -2,7 +2,8 @@
 // (balance/topology.h). It also brings those clients the planner's decisions: that the topology has
 // changed, or that a client should take another relay.
 //
-// Clients are counted by their links, since a client can give itself any number of IDs.
+// Clients are counted by their links, since a client can give itself any number of IDs. They are
+// also weighed by their packets, so that one busy client among many idle ones is no crowd.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -21,6 +22,7 @@ class Callers {
   // A packet has brought this many operations, from a client or from a server.
   void note_operations(LinkId link, PeerId sender, size_t operations);
   void note_query(LinkId link, PeerId sender, const pb::DirectoryQuery& query);
+  void link_closed(LinkId link) { clients_.erase(link); }
 
   // Ends a period of counting, and returns its figures.
   const pb::CallerCounts& count(Instant now);
@@ -33,6 +35,8 @@ class Callers {
     PeerId id = kNobody;
     // The start of the period in which it was last heard.
     Instant heard_at{};
+    // In this period.
+    uint64_t packets = 0;
     uint64_t told_version = 0;
     bool is_attached = false;
   };
@@ -46,7 +50,6 @@ class Callers {
 
   absl::btree_map<LinkId, Client> clients_;
   Instant period_began_{};
-  uint64_t packets_ = 0;
   uint64_t operations_ = 0;
   uint64_t forwarded_ = 0;
   pb::CallerCounts counts_;

@@ -76,9 +76,9 @@ void add_traffic(const ServerSnapshot& snapshot, Exposition& out) {
             snapshot.gauges.at("is_relay"));
   out.gauge("roamtree_gap_seconds", "How long a link's packets may wait to fill.",
             snapshot.gauges.at("gap_seconds"));
-  out.gauge("roamtree_clients", "The clients that have called it in the last two seconds.",
+  out.gauge("roamtree_clients", "The clients that are calling it; the idler ones count for less.",
             snapshot.gauges.at("clients"));
-  out.gauge("roamtree_attached_clients", "Those of them whose first relay it is.",
+  out.gauge("roamtree_attached_clients", "The clients whose first relay it is.",
             snapshot.gauges.at("attached_clients"));
   out.gauge("roamtree_mirror_bytes", "The memory that its mirrors take.",
             snapshot.gauges.at("mirror_bytes"));

@@ -98,6 +98,16 @@ TEST_F(Topology, ASurgeGetsRelaysWithinASecondAndEachClientThenTalksToOne) {
   EXPECT_EQ(total_of("relayed", cluster), relayed);
 }
 
+TEST_F(Topology, OneBusyClientAmongIdleOnesIsNoCrowd) {
+  for (size_t call = 0; call < 3000; call++) {
+    const size_t client = call % 20 == 0 ? call / 20 % kCrowd : 0;
+    cluster.clients()[client].begin({.kind = check::Kind::kGet, .key = "seat"});
+    cluster.wait(1ms);
+  }
+  cluster.wait(100ms);
+  EXPECT_FALSE(cluster.directory().has_topology());
+}
+
 TEST_F(Topology, AStalledRelayCostsOneShortWait) {
   SimulatedServer& relay = settle_on_relays();
   relay.host().pause();
