@@ -13,10 +13,8 @@ namespace {
 using Servers = std::span<const TopologyServer>;
 using Chosen = std::vector<const TopologyServer*>;
 
-// In a virtual network most of a packet's cost is outside the process, and shows only as delay. A
-// server with this much is short of packets at a quarter of the usual number.
+// In a virtual network most of a packet's cost is outside the process, and shows only as delay.
 constexpr Duration kTellingDelay = 2ms;
-constexpr uint32_t kFewerIfDelayed = 4;
 
 // Relays need company above the first share of their time, which leaves room for a surge, unless
 // nearly all of it goes on packets. They are too many below the last.
@@ -65,12 +63,12 @@ bool needs_relays(const pb::Topology& current, Servers servers, Demand demand,
   if (current.relays().empty()) {
     return demand.clients >= settings.many_clients &&
            std::ranges::any_of(servers, [&](const TopologyServer& server) {
-             return is_short_of_packets(server, settings);
+             return is_short_of_packets(server, servers.size(), settings);
            });
   }
   // Below this, no server would be short of packets even if each operation came alone.
   return demand.clients * 3 >= uint64_t{settings.many_clients} * 2 &&
-         demand.busiest_operations_per_s * kFewerIfDelayed >= settings.many_packets_per_s;
+         demand.busiest_operations_per_s >= settings.many_packets_per_s;
 }
 
 // Each relay costs every home a link, so there are no more than the clients or their work need.
@@ -197,9 +195,10 @@ Demand demand_on(Servers servers) {
   return demand;
 }
 
-bool is_short_of_packets(const TopologyServer& server, const TopologySettings& settings) {
-  const uint64_t weight = server.delay >= kTellingDelay ? kFewerIfDelayed : 1;
-  return server.callers.packets_per_s() * weight >= settings.many_packets_per_s;
+bool is_short_of_packets(const TopologyServer& server, size_t cluster_size, const TopologySettings& settings) {
+  const uint64_t packets = server.callers.packets_per_s();
+  return packets >= settings.many_packets_per_s &&
+         (server.delay >= kTellingDelay || packets * cluster_size >= settings.bearable_packets_per_s);
 }
 
 pb::Topology choose_topology(const pb::Topology& current, Servers servers, Demand demand,

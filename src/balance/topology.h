@@ -29,10 +29,13 @@ namespace roamtree::balance {
 inline constexpr Duration kLongestFixedGap = 20ms;
 
 struct TopologySettings {
-  // Relays are worth their hop once there are this many clients, and they send some server this
-  // many packets in a second.
-  uint32_t many_clients = 48;
-  uint32_t many_packets_per_s = 4000;
+  // Relays are worth their hop only with this many clients, and only if those send some server at
+  // least this many packets in a second.
+  uint32_t many_clients = 72;
+  uint32_t many_packets_per_s = 1000;
+  // Unless that server's machine shows delay, the cluster must also be unable to bear as many packets
+  // at every server. This is what it can bear in all.
+  uint64_t bearable_packets_per_s = 600'000;
   // A change that is not urgent is made only this long after the last. Demand counts as fallen once
   // it has stayed low for two to four times as long.
   Duration settling_time = 5s;
@@ -65,7 +68,7 @@ struct Demand {
 };
 
 Demand demand_on(std::span<const TopologyServer> servers);
-bool is_short_of_packets(const TopologyServer& server, const TopologySettings& settings);
+bool is_short_of_packets(const TopologyServer& server, size_t cluster_size, const TopologySettings& settings);
 
 // `demand` is the highest of late. Unless `is_settled`, only urgent changes are made: those that
 // the operator has asked for, more relays for more clients, and the replacement of a lost one.

@@ -52,7 +52,7 @@ void TopologyPlanner::hear(const pb::Report& report, const pb::Directory& direct
   const pb::Topology& topology = directory.topology();
   is_urgent_ |= topology.relays().empty() && !topology.setting().has_relays() &&
                 server.callers.clients() >= settings_.topology.many_clients &&
-                is_short_of_packets(server, settings_.topology);
+                is_short_of_packets(server, directory.servers_size(), settings_.topology);
   if (const auto found = transfers_.find(id); found != transfers_.end()) {
     pb::ClientTransfers& transfers = *advice.mutable_client_transfers();
     transfers.set_serial(transfers_serial_);

@@ -17,7 +17,7 @@ class Topology : public ::testing::Test {
     ClusterSettings settings{.servers = 9};
     settings.server.home.comfortable_load = 1;
     settings.server.control_plane.placement.topology = {.many_clients = 12,
-                                                        .many_packets_per_s = 400};
+                                                        .many_packets_per_s = 100, .bearable_packets_per_s = 3600};
     return settings;
   }
 
