@@ -16,14 +16,14 @@ using Chosen = std::vector<const TopologyServer*>;
 // In a virtual network most of a packet's cost is outside the process, and shows only as delay.
 constexpr Duration kTellingDelay = 2ms;
 
-// Relays need company above the first share of their time, which leaves room for a surge, unless
-// nearly all of it goes on packets. They are too many below the last.
-constexpr float kMostBusy = 0.45F;
-constexpr float kLeastWork = 0.15F;
-constexpr float kLittleBusy = 0.25F;
+// Much of a relay's time goes on its links to the homes, which more relays would not share. So they
+// need company only above both of the first shares of their time. They are too many below the last.
+constexpr float kMostBusy = 0.8F;
+constexpr float kMostWork = 0.45F;
+constexpr float kLittleWork = 0.25F;
 
 // A machine is slow if its host takes this much of its time, beyond twice the usual share.
-constexpr float kTellingTheft = 0.08F;
+constexpr float kTellingTheft = 0.12F;
 
 // In choosing a relay, so much delay counts as a busy core, and leading as a part of one.
 constexpr Duration kDelayLikeACore = 8ms;
@@ -35,8 +35,11 @@ constexpr size_t kServersPerLeader = 3;
 constexpr float kMostLeadersWork = 0.7F;
 constexpr float kLittleLeadersWork = 0.45F;
 
-// The gap leaves a relay this share of its time for other things than packets.
-constexpr double kShareBesidePackets = 0.5;
+// The gap is this many times the time that a relay spends on one packet each way on all its links,
+// beyond an allowance for that time. Where packets are dear, they cost as much again outside the
+// process.
+constexpr int kGapPerPacketTime = 4;
+constexpr Duration kFreePacketTime = 500us;
 constexpr Duration kShortestGap = 1ms;
 constexpr Duration kLongestGap = 5ms;
 constexpr Duration kGapStep = 500us;
@@ -79,11 +82,11 @@ size_t count_relays(const Chosen& relays, size_t listed, Servers servers, Demand
   const auto root = static_cast<size_t>(std::lround(std::sqrt(demand.clients)));
   const size_t least = std::max<size_t>(std::min(root, machines.size() / 3), 2);
   const size_t step = (listed + 3) / 4;
-  const float busy = median_of(relays, &TopologyServer::busy);
+  const float work = median_of(relays, &TopologyServer::work);
   size_t wanted = listed;
-  if (is_settled && busy > kMostBusy && median_of(relays, &TopologyServer::work) > kLeastWork) {
+  if (is_settled && work > kMostWork && median_of(relays, &TopologyServer::busy) > kMostBusy) {
     wanted += step;
-  } else if (is_settled && busy < kLittleBusy && listed > least + least / 8) {
+  } else if (is_settled && work < kLittleWork && listed > least + least / 8) {
     wanted -= step;
   }
   return std::max(std::min(wanted, machines.size() / 2), least);
@@ -155,8 +158,8 @@ void replace_slow_relays(Chosen& relays, Servers servers, const SlowMachines& is
 Duration choose_gap(const Chosen& relays, Servers servers, Demand demand) {
   const auto links = static_cast<double>(
       size_t{demand.clients / relays.size() + servers.size() / kServersPerLeader});
-  const auto gap =
-      2 * links * median_of(relays, &TopologyServer::packet_cost) / (1 - kShareBesidePackets);
+  const auto packet_time = 2 * links * median_of(relays, &TopologyServer::packet_cost);
+  const auto gap = kGapPerPacketTime * (packet_time - kFreePacketTime);
   return std::clamp(std::lround(gap / kGapStep) * kGapStep, kShortestGap, kLongestGap);
 }
 
@@ -195,10 +198,12 @@ Demand demand_on(Servers servers) {
   return demand;
 }
 
-bool is_short_of_packets(const TopologyServer& server, size_t cluster_size, const TopologySettings& settings) {
+bool is_short_of_packets(const TopologyServer& server, size_t cluster_size,
+                         const TopologySettings& settings) {
   const uint64_t packets = server.callers.packets_per_s();
   return packets >= settings.many_packets_per_s &&
-         (server.delay >= kTellingDelay || packets * cluster_size >= settings.bearable_packets_per_s);
+         (server.delay >= kTellingDelay ||
+          packets * cluster_size >= settings.bearable_packets_per_s);
 }
 
 pb::Topology choose_topology(const pb::Topology& current, Servers servers, Demand demand,

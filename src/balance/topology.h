@@ -33,12 +33,12 @@ struct TopologySettings {
   // least this many packets in a second.
   uint32_t many_clients = 72;
   uint32_t many_packets_per_s = 1000;
-  // Unless that server's machine shows delay, the cluster must also be unable to bear as many packets
-  // at every server. This is what it can bear in all.
+  // Unless that server's machine shows delay, the cluster must also be unable to bear as many
+  // packets at every server. This is what it can bear in all.
   uint64_t bearable_packets_per_s = 600'000;
   // A change that is not urgent is made only this long after the last. Demand counts as fallen once
-  // it has stayed low for two to four times as long.
-  Duration settling_time = 5s;
+  // it has stayed low for as long, or up to twice that.
+  Duration settling_time = 10s;
 };
 
 // A server that reports, and is not being drained.
@@ -68,7 +68,8 @@ struct Demand {
 };
 
 Demand demand_on(std::span<const TopologyServer> servers);
-bool is_short_of_packets(const TopologyServer& server, size_t cluster_size, const TopologySettings& settings);
+bool is_short_of_packets(const TopologyServer& server, size_t cluster_size,
+                         const TopologySettings& settings);
 
 // `demand` is the highest of late. Unless `is_settled`, only urgent changes are made: those that
 // the operator has asked for, more relays for more clients, and the replacement of a lost one.

@@ -98,7 +98,7 @@ std::optional<pb::Topology> TopologyPlanner::plan(const pb::Directory& directory
   if (!to_fix_ && !hears_most(directory)) return std::nullopt;
   pb::Topology next = directory.topology();
   Demand demand = highest_demand(demand_on(servers), now);
-  const bool knows_demand = listened >= 2 * settings.settling_time;
+  const bool knows_demand = listened >= settings.settling_time;
   if (!knows_demand && !next.relays().empty()) {
     demand = higher_of(demand, {settings.many_clients, settings.many_packets_per_s});
   }
@@ -159,7 +159,7 @@ std::vector<TopologyServer> TopologyPlanner::candidates(const pb::Directory& dir
 }
 
 Demand TopologyPlanner::highest_demand(Demand present, Instant now) {
-  if (now - stretch_began_ >= 2 * settings_.topology.settling_time) {
+  if (now - stretch_began_ >= settings_.topology.settling_time) {
     stretch_began_ = now;
     peaks_ = {Demand{}, peaks_[0]};
   }

@@ -168,6 +168,8 @@ TEST_F(TopologyTest, OnlyALostOrSlowRelayIsReplaced) {
 
 TEST_F(TopologyTest, RelaysThatAreShortOfTimeGetCompany) {
   surge();
+  rate = 4'200'000;
+  EXPECT_EQ(run_for(30s), 0) << "70% busy";
   rate = 6'500'000;
   run_for(30s);
   EXPECT_EQ(topology().relays_size(), 30);

@@ -261,7 +261,8 @@ void draw_topology(Dice dice, FaultModel& model) {
   if (dice.chance(0.35)) {
     model.cluster.server.control_plane.placement.topology = {
         .many_clients = dice.count(1, 3),
-        .many_packets_per_s = dice.count(1, 100), .bearable_packets_per_s = dice.count(10, 2000),
+        .many_packets_per_s = dice.count(1, 100),
+        .bearable_packets_per_s = dice.count(10, 2000),
         .settling_time = dice.time(100ms, 5s)};
   }
   if (dice.chance(0.35)) {

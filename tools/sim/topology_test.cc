@@ -16,8 +16,8 @@ class Topology : public ::testing::Test {
   static ClusterSettings settings() {
     ClusterSettings settings{.servers = 9};
     settings.server.home.comfortable_load = 1;
-    settings.server.control_plane.placement.topology = {.many_clients = 12,
-                                                        .many_packets_per_s = 100, .bearable_packets_per_s = 3600};
+    settings.server.control_plane.placement.topology = {
+        .many_clients = 12, .many_packets_per_s = 100, .bearable_packets_per_s = 3600};
     return settings;
   }
 
