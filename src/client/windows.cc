@@ -8,6 +8,8 @@ namespace roamtree::client {
 namespace {
 
 constexpr float kNarrowing = 0.7F;
+// A window that grew only once calls had queued would cost every burst a round trip.
+constexpr float kHeadroom = 3;
 // Marks and refusals come and go within a spell of congestion, but never for this long. It is also
 // long enough to tell whether a queue is growing.
 constexpr Duration kSpell = 250ms;
@@ -34,7 +36,8 @@ std::optional<uint32_t> Windows::enter(Key key, const Ticket& ticket, Instant no
 void Windows::answered(Key key, Instant sent_at, bool marked, Instant now) {
   Window& window = window_of(key);
   if (!marked) {
-    if (!window.queue.empty()) window.width++;
+    const bool is_tight = window.width < kHeadroom * static_cast<float>(window.out);
+    if (is_tight || !window.queue.empty()) window.width++;
     return;
   }
   window.marked_at = now;

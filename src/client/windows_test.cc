@@ -74,6 +74,12 @@ TEST_F(WindowsTest, DoublesEachRoundTripWhileTheHomeKeepsUp) {
   EXPECT_EQ(answer(false), 64);
 }
 
+TEST_F(WindowsTest, MakesRoomForABurstBeforeItComes) {
+  offer(12, 100ms, /*marked=*/false);
+  call(30);
+  EXPECT_EQ(queued(), 0);
+}
+
 TEST_F(WindowsTest, NarrowsOnceInEachRoundTripAndNeverCloses) {
   call(1000);
   EXPECT_EQ(answer(true), 12);

@@ -20,18 +20,10 @@ constexpr Duration kLongTurn = 6ms;
 constexpr Duration kBearableOutside = 50ms;
 
 // One piece of work in this many is timed, and a cost is the mean of about kCostMemory of those.
-constexpr uint32_t kTimingStride = 8;
+constexpr uint32_t kTimingStride = 32;
 constexpr double kCostMemory = 256;
 // A piece that took this many times the mean was probably interrupted, and counts as no more.
 constexpr double kOutlier = 16;
-
-// This work is done only while it seems cheap, so a high cost would never be measured again. Once
-// it has stopped, its cost is believed for a time that grows with each piece that was ever done. So
-// a first impression is soon corrected, and work that keeps proving dear is tried ever more seldom.
-constexpr std::array kOptionalWork = {Work::kCheck, Work::kLeaf, Work::kChange,
-                                      Work::kMirroredRead};
-constexpr Duration kLifePerPiece = 40ms;
-constexpr Duration kLongestLife = 10s;
 
 double seconds(Duration time) { return time / 1.0s; }
 
@@ -91,7 +83,6 @@ void Meter::end_round(Instant now, const LoopTimes& loop) {
   smooth(signal_.network, std::max(standing_network_delay(), remoteness_));
   smooth(signal_.disk, disk_);
 
-  for (const Work work : kOptionalWork) signal_.outdated[work] = kinds_[work].outdate(now);
   Kind& packets = kinds_[Work::kPacket];
   if (packets.count > 0) packets.add(overhead, packets.count);
   for (size_t index = 0; index < kKindsOfWork; index++) {
@@ -108,17 +99,6 @@ Duration Meter::standing_network_delay() const {
   auto* const third = delays.begin() + delays.size() / 3;
   std::ranges::nth_element(delays, third);
   return *third;
-}
-
-bool Meter::Kind::outdate(Instant now) {
-  if (count > 0) {
-    done_at = now;
-    life = std::min(life + static_cast<int64_t>(count) * kLifePerPiece, kLongestLife);
-  }
-  if (now - done_at <= life) return false;
-  weight = 0;
-  timings_to_skip = 0;
-  return true;
 }
 
 void Meter::Kind::add(Duration took, uint64_t pieces) {

@@ -52,15 +52,10 @@ class Meter {
     // The mean of about the last `weight` pieces that were timed.
     double cost_ns = 0;
     double weight = 0;
-    // When the work was last done, and for how long after that its cost is believed.
-    Instant done_at{};
-    Duration life{};
 
     // Whether this piece should be timed. If so, so should each after it until `add` is called.
     bool is_due() { return timings_to_skip == 0 || --timings_to_skip == 0; }
     void add(Duration took, uint64_t pieces);
-    // Ends a round. Returns whether the cost is too old, and if so lets new timings replace it.
-    bool outdate(Instant now);
   };
 
   void end_round(Instant now, const LoopTimes& loop);

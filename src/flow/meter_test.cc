@@ -86,19 +86,6 @@ TEST(Meter, DoesNotTakeAnInterruptionForACost) {
   EXPECT_LT(loop.meter.signal().cost(Work::kRead), 12us);
 }
 
-TEST(Meter, BelievesACostForLongerTheMoreOftenItWasPaidAndThenMeasuresItAfresh) {
-  Loop loop;
-  const auto is_outdated_after = [&](Duration length) {
-    return loop.run(length, [&] { loop.sleep(1ms); }).outdated[Work::kChange];
-  };
-  loop.work(Work::kChange, 5ms);
-  EXPECT_TRUE(is_outdated_after(100ms));
-
-  EXPECT_EQ(loop.run(20ms, [&] { loop.work(Work::kChange, 10us); }).cost(Work::kChange), 10us);
-  EXPECT_FALSE(is_outdated_after(9s));
-  EXPECT_TRUE(is_outdated_after(2s));
-}
-
 TEST(Meter, RaisesThePriceWithinAFewRoundsOfAStep) {
   Loop loop;
   EXPECT_LT(loop.run(1s, [&] { loop.sleep(1ms); }).price(), 1.01);
@@ -133,19 +120,6 @@ TEST(Meter, CallsOnlyAStandingQueueCongestion) {
   EXPECT_FALSE(is_congested_after(8ms));
   EXPECT_TRUE(is_congested_after(8ms));
   EXPECT_FALSE(is_congested_after(1ms));
-}
-
-TEST(Meter, SparesWhicheverOfReadsAndWritesTakesLessOfTheTime) {
-  for (const bool reads_take_more : {false, true}) {
-    Loop loop;
-    const Signal& signal = loop.run(1s, [&] {
-      loop.work(Work::kRead, reads_take_more ? 8ms : 2ms);
-      loop.work(Work::kApply, 5ms);
-    });
-    EXPECT_TRUE(signal.congested);
-    EXPECT_EQ(signal.is_congested_by(/*writes=*/false), reads_take_more);
-    EXPECT_NE(signal.is_congested_by(/*writes=*/true), reads_take_more);
-  }
 }
 
 TEST(Signal, IsWithinBoundsWhateverAPeerStates) {

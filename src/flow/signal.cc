@@ -22,13 +22,6 @@ Duration from_wire(uint32_t count, Duration unit) { return std::min(count * unit
 
 }  // namespace
 
-bool Signal::is_congested_by(bool writes) const {
-  if (!congested) return false;
-  const auto share = [&](Work kind) { return per_s(kind) * cost(kind); };
-  const auto of_writes = share(Work::kWrite) + share(Work::kApply);
-  return writes ? of_writes >= share(Work::kRead) : share(Work::kRead) >= of_writes;
-}
-
 // In a queue with random arrivals, the waiting that one more moment of work causes to all the rest
 // grows with the inverse square of the spare time.
 float Signal::price() const {

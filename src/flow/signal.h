@@ -1,9 +1,9 @@
-// The one signal from which all load is steered: how short of time a process is, how long work
-// waits there, and what each kind of work costs it.
+// A process's signal of load: how short of time it is, how long work waits there, and what each
+// kind of work costs it.
 //
 // Every server and client measures its own (meter.h) and states it in its packets. Servers also
-// state it to the planner. From it follow the price of the process's time, how long packets are
-// left to fill, how much callers may have out, and who goes through a relay. See journal/signal.md.
+// state it to the planner, which places ranges and chooses the topology by it. A process itself
+// uses it only to mark congestion, and to price a mirror. See journal/signal.md.
 //
 // Being busy is not the whole truth, in two ways. A loop that has time spends it on thinner packets
 // and more wake-ups, so that `overhead` is stated apart from `work`. And a machine may be slow for
@@ -69,10 +69,8 @@ struct Signal {
   bool congested = false;
 
   ByWork<Duration> costs{};
-  // These two are empty in the signal of a peer.
+  // These are empty in the signal of a peer.
   ByWork<float> rates{};
-  // For the work of mirrors: it was last done too long ago for its cost to be believed.
-  ByWork<bool> outdated{};
 
   // The loop's time for one piece of such work. Zero if it has never done any.
   Duration cost(Work work) const { return costs[work]; }
@@ -81,10 +79,6 @@ struct Signal {
   float work() const { return busy - overhead; }
   // How long any work waits before it is begun, without the pauses that the loop chooses to make.
   Duration delay() const { return queue + late + network; }
-
-  // Whether callers should send fewer writes, or fewer reads. The kind that takes less of the time
-  // is spared.
-  bool is_congested_by(bool writes) const;
 
   // What a moment of this process's time is worth, in moments of an idle one's. Costs at different
   // processes compare once each is multiplied by its price. It is 4 when half busy, and 100 when

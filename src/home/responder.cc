@@ -13,7 +13,7 @@ pb::Reply& Responder::answer(const Leadership& leadership, const pb::Continuatio
   reply.set_era(raw(era_of_group(leadership.group())));
   // A write counts as served only if it has a result, which the Writer knows.
   if (!walk::changes_state(continuation)) outages_.note_served(continuation);
-  reply.set_congested(signal_.is_congested_by(walk::changes_state(continuation)));
+  reply.set_congested(signal_.congested);
   // The caller's hints led elsewhere first, so they are corrected.
   if (continuation.detoured()) describe_leader(leadership.replica(), *reply.mutable_leader());
   return reply;

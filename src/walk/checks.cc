@@ -14,6 +14,8 @@ const Bound kMostPlaces{"places in a check", kMaxItemsPerCheck / 2, /*least=*/1}
 // A spare read keeps its memory only if that is no more than an ordinary read's.
 constexpr size_t kMostBytesInSpare = 1024;
 constexpr int kRoundTripsAveraged = 4;
+// Each check that is on its way is sent the same changes, so more would cost more than they save.
+constexpr int kChecksPerRoundTrip = 4;
 
 }  // namespace
 
@@ -110,7 +112,9 @@ uint64_t Checks::take_due(Instant now, pb::Continuation& request) {
   busy_.erase(due);
   if (pipeline.awaited != 0) RT_REACHED("mirror: a check left before the last was answered");
   pipeline.awaited = ++last_number_;
-  pipeline.next_at = now + std::max(2 * pipeline.round_trip, settings_.least_wait);
+  pipeline.silent_since = std::min(pipeline.silent_since, now);
+  const Duration round_trip = std::max(pipeline.round_trip, now - pipeline.silent_since);
+  pipeline.next_at = now + std::max(round_trip / kChecksPerRoundTrip, settings_.least_wait);
   Check& check = sent_[last_number_] = std::exchange(pipeline.open, {});
   pipeline.open.reads.reserve(check.reads.size());
   check.sent_at = now;
@@ -161,12 +165,14 @@ void Checks::describe(const Check& check, pb::Continuation& request) {
 
 void Checks::settle(uint64_t number, const pb::Reply& answer, Instant now) {
   const Check& check = sent_.at(number);
+  Duration wait{};
   if (const auto found = pipelines_.find(check.group); found != pipelines_.end()) {
     Duration& round_trip = found->second->round_trip;
     round_trip += (now - check.sent_at - round_trip) / kRoundTripsAveraged;
+    wait = round_trip / kChecksPerRoundTrip / 2;
   }
   for (const pb::Update& update : answer.updates()) {
-    ranges_.take_update(update, number, Era{answer.era()});
+    if (Range* range = ranges_.take_update(update, number, Era{answer.era()})) range->wait = wait;
   }
   for (const Place& place : check.places) {
     const Range* range = ranges_.find(place.position());
@@ -187,8 +193,9 @@ void Checks::fail(uint64_t number, pb::Reply::Status status) {
 void Checks::end(uint64_t number, pb::Reply::Status status) {
   const auto entry = sent_.extract(number);
   const Check& check = entry.mapped();
-  if (const auto found = pipelines_.find(check.group);
-      found != pipelines_.end() && found->second->awaited == number) {
+  const auto found = pipelines_.find(check.group);
+  if (found != pipelines_.end()) found->second->silent_since = kNever;
+  if (found != pipelines_.end() && found->second->awaited == number) {
     Pipeline& pipeline = *found->second;
     pipeline.awaited = 0;
     pipeline.next_at = {};

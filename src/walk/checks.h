@@ -3,11 +3,11 @@
 //
 //   1. Join. A read that is to be answered here joins the open check of each group whose ranges it
 //      will touch, and waits. If its leaf is not held yet, the check asks for that leaf too.
-//   2. Ask. The check leaves when the one before it has been answered. It names the version of each
-//      range that its reads touch. So a home hears from a holder once in a round trip, however much
-//      that holder reads, and less often if it is slow to answer.
+//   2. Ask. The check names the version of each range that its reads touch. It leaves at once if
+//      the one before it has been answered, and otherwise a quarter of a round trip after that one.
+//      So no read waits out an earlier check, and a slow home is asked less often.
 //   3. Answer. The home, if it may serve reads, sends the changes since each version, and the
-//   leaves.
+//      leaves.
 //   4. Read. The mirrors replay the changes, and are then *confirmed by* that check. A read whose
 //      checks have all ended is run on the mirrors, and shipped if they cannot answer it.
 //
@@ -16,8 +16,7 @@
 // Checks are numbered as they leave, and `Read::may_use` is the one place where the numbers are
 // compared.
 //
-// That holds however many checks are on their way, and in whatever order they are answered. So a
-// check whose answer is far later than usual does not hold up the next.
+// That holds however many checks are on their way, and in whatever order they are answered.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -34,9 +33,8 @@
 namespace roamtree::walk {
 
 struct CheckSettings {
-  // The next check leaves without an answer to the last after twice the usual round trip, and at
-  // least this long.
-  Duration least_wait = 8ms;
+  // The least time between two checks, while the first is unanswered.
+  Duration least_wait = 250us;
   // The memory for waiting reads, which is enough for about 20,000. Any more are shipped.
   size_t max_waiting_bytes = 10 << 20;
 };
@@ -107,6 +105,8 @@ class Checks {
     uint64_t awaited = 0;
     Instant next_at{};
     Duration round_trip{};
+    // When the first check left that has been sent since any ended.
+    Instant silent_since = kNever;
   };
 
   bool has_room_for(const Need& need);

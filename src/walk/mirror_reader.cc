@@ -170,7 +170,7 @@ void MirrorReader::offer_own_mirror(const pb::Continuation& read, pb::Reply& rep
   offer.set_group(raw(range.group));
   offer.set_feed(range.mirror.feed());
   offer.set_change_count(range.history.change_count());
-  quote_as_relay(transport_.meter().signal(), range.quoted, *offer.mutable_prices());
+  *offer.mutable_prices() = range.quoted;
 }
 
 void MirrorReader::take_offer(pb::Reply& reply) {
@@ -186,15 +186,6 @@ void MirrorReader::take_offer(pb::Reply& reply) {
     // Unless a mirror here has been found not to pay, the client's reads will soon be answered
     // here. The home's price for them would mislead it.
     reply.clear_offer();
-  }
-}
-
-void MirrorReader::requote(pb::Reply& reply) {
-  for (pb::Update& update : *reply.mutable_updates()) {
-    const Range* range = ranges_.find(Position{update.offer().low()});
-    if (range == nullptr || range->mirror.leaf_count() == 0) continue;
-    pb::Prices& prices = *update.mutable_offer()->mutable_prices();
-    quote_as_relay(transport_.meter().signal(), pb::Prices(prices), prices);
   }
 }
 

@@ -39,9 +39,6 @@ class MirrorReader {
   bool answer(Checks::Read& read);
   // Takes note of the offer in a reply, which may be on its way to another process.
   void take_offer(pb::Reply& reply);
-  // For the answer to a client's check, on its way through this relay. If that client gave up its
-  // mirror, the relay's would answer its reads, so it is told the relay's price for them.
-  void requote(pb::Reply& reply);
 
  private:
   using Needs = absl::InlinedVector<Checks::Need, 4>;

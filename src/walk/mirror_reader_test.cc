@@ -181,13 +181,6 @@ TEST_F(RelayTest, ItsClientsAreNotToldTheHomesPriceForReadsThatItWouldAnswer) {
   receive(passing);
   turn();
   EXPECT_FALSE(std::exchange(network.replies, {}).at(0).has_offer());
-
-  give_copy(leaf);
-  passing.clear_offer();
-  *passing.add_updates() = feed.update_from(0);
-  receive(passing);
-  turn();
-  EXPECT_LT(network.replies.at(0).updates(0).offer().prices().read(), 1e6);
 }
 
 TEST_F(RelayTest, UnderThePolicyRouteItOnlyForwards) {

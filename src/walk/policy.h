@@ -16,10 +16,10 @@ namespace roamtree::walk {
 inline constexpr std::array kPolicies = {Policy::kAdaptive, Policy::kFetch,  Policy::kShip,
                                          Policy::kRoute,    Policy::kStatic, Policy::kRepeat};
 
-// What each kind of work costs the holder and the home together. Each measures its own time, in
-// nanoseconds, and multiplies that by how short of time it is (walk/prices.h).
+// What each kind of work costs the holder and the home together, in nanoseconds, weighted by how
+// short of time each is (walk/prices.h).
 struct Prices {
-  // To ship a read, less what it costs to answer it from a mirror.
+  // To ship a read, less what it costs to answer it from a mirror, waiting included.
   float read = 0;
   // To ask about one range, to bring one change to a mirror, and to fetch one leaf.
   float check = 0;

@@ -1,8 +1,9 @@
 // The prices that the choice between fetching and shipping goes by (policy.h).
 //
-// A price is the measured time of one piece of work, multiplied by how short of time the process
-// that does it is (flow/signal.h). A home quotes its own prices with each offer and update, and the
-// holder adds its own to them.
+// A price is the usual time of one piece of work, in nanoseconds, multiplied by how short of time
+// the process that does it is (flow/signal.h). A home quotes its own prices with each offer and
+// update. The holder adds its own to them, and a price for the time that a read waits for its check
+// to leave. journal/waiting-in-the-price.md says why the times are fixed, and not measured.
 #pragma once
 
 #include <string>
@@ -20,11 +21,10 @@ namespace roamtree::walk {
 // the `spared_reads_per_s` which they answer were shipped.
 void quote_as_home(const flow::Signal& own, float change_ns, float spared_reads_per_s,
                    pb::Prices& prices);
-// A relay answers its clients' reads from its own mirror, but passes their checks on to the home.
-void quote_as_relay(const flow::Signal& own, const pb::Prices& home, pb::Prices& prices);
-// Adds the holder's own prices to those that it was quoted. `mirror_factor` multiplies all that a
-// mirror costs.
-Prices total_prices(const flow::Signal& own, const pb::Prices& quoted, float mirror_factor);
+// Adds the holder's own prices to those that it was quoted. A mirrored read takes `wait` longer
+// than a shipped one. `mirror_factor` multiplies all that a mirror costs.
+Prices total_prices(const flow::Signal& own, const pb::Prices& quoted, Duration wait,
+                    float mirror_factor);
 
 // For `roamtree explain`.
 std::string describe(const Prices& prices);

@@ -150,7 +150,7 @@ Range* Ranges::find_or_add(const pb::Offer& offer) {
 
 void Ranges::set_prices(Range& range, const pb::Prices& quoted) {
   range.quoted = quoted;
-  range.prices = total_prices(meter_.signal(), quoted, settings_.cost_factor);
+  range.prices = total_prices(meter_.signal(), quoted, range.wait, settings_.cost_factor);
 }
 
 void Ranges::give_up(Range& range, const Mirror::Leaf& leaf, bool with_the_rest) {
@@ -185,6 +185,7 @@ void Ranges::sweep() {
     }
     if (range.mirror.leaf_count() > 0) least_heat = std::min(least_heat, range.heat);
     range.heat /= 2;
+    range.wait /= 2;
     fade_savings(range);
     range.is_updated_lately = false;
     return false;

@@ -63,6 +63,8 @@ struct Range {
   History history;
   pb::Prices quoted;
   Prices prices;
+  // How long a read waits for its check to leave. It is halved at each sweep, unless it is renewed.
+  Duration wait{};
   float savings = 0;
   // Its reads, halved at each sweep, and the number of sweeps since the last of them.
   float heat = 0;

@@ -354,7 +354,6 @@ void Walker::receive(pb::Reply& reply) {
   if (!reply.path().empty()) {
     take_corrections(reply);
     if (reply.relayed() && reply.has_leader()) shipper_.corrections().note(reply, clock_.now());
-    mirror_reader_.requote(reply);
     return shipper_.pass_back(reply);
   }
   const tree::NodeRef node = learn(reply);

@@ -114,7 +114,7 @@ TEST_F(WalkerTest, ARetryIsShippedInCaseItsCheckWasAtFault) {
   EXPECT_TRUE(is_lookup(turn().at(0).continuation));
 }
 
-TEST_F(WalkerTest, TheNextCheckWaitsForTheLastOnesAnswerButNotForLong) {
+TEST_F(WalkerTest, NoReadWaitsOutAnEarlierCheck) {
   start(lookup(1, "a"));
   const auto first = turn();
   start(lookup(2, "a"));
@@ -124,8 +124,21 @@ TEST_F(WalkerTest, TheNextCheckWaitsForTheLastOnesAnswerButNotForLong) {
 
   start(lookup(3, "a"));
   EXPECT_THAT(turn(), IsEmpty());
-  clock.elapsed += CheckSettings().least_wait;
+  clock.elapsed += 250us;
   EXPECT_THAT(turn(), SizeIs(1));
+}
+
+TEST_F(WalkerTest, AHomeThatFallsSilentGetsEverFewerChecks) {
+  Walker roomy({}, clock, random, transport, directory, this, nullptr);
+  roomy.routes().learn({}, {kFirstGroup, 1});
+  for (uint64_t call = 1; call <= 100; call++, clock.elapsed += 250us) {
+    pb::Continuation read = lookup(call, "a");
+    read.set_policy(raw(Policy::kStatic));
+    roomy.walk(read);
+    roomy.turn();
+  }
+  EXPECT_GT(roomy.counters().version_checks, 1);
+  EXPECT_LT(roomy.counters().version_checks, 20);
 }
 
 TEST_F(WalkerTest, ABacklogOfReadsWithNoCopyDoesNotFetchTheSameLeavesOverAndOver) {
