@@ -1,9 +1,9 @@
 // The request ID table: the retry records of writes made under callers' IDs (see retry_records.h).
 //
 // Nobody acknowledges a caller's ID, so each record is kept for the whole retention time, and there
-// may be more than fit in memory. The records are therefore rows of a second tree, and expire like
-// any other rows. They are sorted by the key that was written, so that they can move with that key.
-// These functions give the format of the rows.
+// may be more than fit in memory. The records are therefore rows of further trees
+// (id_generations.h). They are sorted by the key that was written, so that they can move with that
+// key. These functions give the format of the rows.
 #pragma once
 
 #include <absl/functional/function_ref.h>

@@ -203,10 +203,10 @@ std::optional<std::string> RetryRecords::end_of_slice(tree::NodeSource& nodes,
   return table_.end_of_slice(nodes, low, pages_in_slice(pages));
 }
 
-std::optional<bool> RetryRecords::fit_in_slice(tree::Edit& edit, const KeyRange& keys,
+std::optional<bool> RetryRecords::fit_in_slice(tree::NodeSource& nodes, const KeyRange& keys,
                                                uint64_t max_pages) const {
   if (sessions_.export_bytes(keys) > session_usage().limit / kSlicesPerSessionBound) return false;
-  return table_.fits(edit, keys, pages_in_slice(max_pages));
+  return table_.fits(nodes, keys, pages_in_slice(max_pages));
 }
 
 bool RetryRecords::has_room_for(const pb::Slice& slice) const {

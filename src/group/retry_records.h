@@ -141,7 +141,7 @@ class RetryRecords {
   std::optional<std::string> end_of_slice(tree::NodeSource& nodes, const std::string& low,
                                           uint64_t pages) const;
   // Whether the records of these keys are few enough to travel in one slice.
-  std::optional<bool> fit_in_slice(tree::Edit& edit, const KeyRange& keys,
+  std::optional<bool> fit_in_slice(tree::NodeSource& nodes, const KeyRange& keys,
                                    uint64_t max_pages) const;
   // One slice may take the group past its bounds for new records, but then no other slice with
   // records follows it.

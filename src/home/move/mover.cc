@@ -176,15 +176,38 @@ void Mover::advance(GroupId target, Move& move, Instant now) {
   }
 }
 
+// The plan sizes its moves by their rows alone. If retry records cut one short, a hot range goes in
+// several slices. One that is only being tidied stays until they have expired.
+bool Mover::allow_for_records(Move& move, KeyRange& slice) {
+  const group::RetryRecords& records = leadership_.group().retry_records();
+  tree::NodeSource& nodes = leadership_.nodes();
+  if (records.end_of_slice(nodes, slice.low, settings_.slice_pages) != slice.high) return true;
+  const pb::Handover::Reason reason = move.purpose.reason;
+  if (reason == pb::Handover::COOLED || reason == pb::Handover::GATHERED) {
+    move.enter(Stage::kOver);
+    return false;
+  }
+  if (!is_below(slice.low, slice.high)) {
+    // One key may use the room that a slice has for growth.
+    const KeyRange key{slice.low, successor_of(slice.low)};
+    const auto fits =
+        records.fit_in_slice(nodes, key, settings_.max_slice_growth * settings_.slice_pages);
+    if (!fits.has_value()) return false;
+    if (!*fits) return true;
+    slice = key;
+  }
+  if (reason == pb::Handover::HOT) {
+    move.rest = KeyRange{slice.high, move.rest.value_or(move.range).high};
+  }
+  return true;
+}
+
 void Mover::measure(Move& move) {
   tree::NodeSource& nodes = leadership_.nodes();
-  const auto range =
-      group::measure_slice(leadership_.group(), nodes, move.range, settings_.slice_pages);
+  auto range = group::measure_slice(leadership_.group(), nodes, move.range, settings_.slice_pages);
   if (!range) return;
+  if (range->high != move.range.high && !allow_for_records(move, *range)) return;
   if (!is_below(range->low, range->high)) return move.enter(Stage::kOver);
-  if (range->high != move.range.high && move.purpose.reason == pb::Handover::HOT) {
-    move.rest = KeyRange{range->high, move.range.high};
-  }
   move.range = *range;
   const auto packed = group::pack_slice(leadership_.group(), nodes, move.range);
   if (!packed) return;

@@ -156,6 +156,8 @@ class Mover {
   KeyRange short_of_moves(KeyRange range) const;
   void advance(GroupId target, Move& move, Instant now);
   void remove_finished();
+  // Returns false if the move cannot go on now.
+  bool allow_for_records(Move& move, KeyRange& slice);
   void measure(Move& move);
   void seal(GroupId target, Move& move);
   void offer(GroupId target, Move& move, Instant now);
