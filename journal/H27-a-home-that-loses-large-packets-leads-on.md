@@ -13,7 +13,7 @@ Heartbeats are small, and got through. A large packet stalled its link, and migh
 
 ## Fix
 
-[The transport](../src/net/transport.h) pads the first packet on each link between servers to 9,000 bytes. Later it pads one to 2,000 bytes whenever the link has carried none that large for 5 s, and to 9,000 after a minute.
+[The transport](../src/net/padding.h) pads the first packet on each link between servers to 9,000 bytes. Later it pads one to 2,000 bytes whenever the link has carried none that large for 5 s, and to 9,000 after a minute.
 A link keeps its order, so nothing gets past a packet that is lost. The server then loses its groups as any does that is cut off, cannot win them back, and is replaced. No rule about leaders had to change.
 
 A probe on a link of its own would leave such a server as a follower. But it could store no large entry, so it would be replaced at the first.

@@ -141,6 +141,9 @@ std::string_view Decoder::take_common_fields(std::string_view bytes, Message& me
     case varint_tag(pb::Continuation::kDemandFieldNumber):
       continuation.set_demand(field.value());
       return true;
+    case varint_tag(pb::Continuation::kAgeMsFieldNumber):
+      continuation.set_age_ms(field.value());
+      return true;
     case varint_tag(pb::Continuation::kEraFieldNumber):
       continuation.set_era(field.value());
       return true;

@@ -2,6 +2,10 @@
 
 #include <fmt/format.h>
 #include <xxhash.h>
+// This makes XXH3_64bits use the widest vectors that the processor has. The result is the same.
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>
+#endif
 
 #include <algorithm>
 #include <bit>

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <xxhash.h>
 
 #include "base/network.h"
 
@@ -36,6 +37,18 @@ TEST(FrameReader, GivesTheSamePacketsHoweverTheStreamIsCut) {
     EXPECT_EQ(read_all(reader, stream, piece_bytes), packets) << piece_bytes;
     EXPECT_EQ(reader.greeting()->delay, 250us);
     EXPECT_FALSE(reader.is_mid_frame());
+  }
+}
+
+// Frames are hashed with whatever instructions the processor has, and this test with the plain
+// ones.
+TEST(Frame, HasTheSameChecksumOnEveryProcessor) {
+  for (std::string packet = "a"; packet.size() < 100'000;
+       packet += packet + std::to_string(packet.size())) {
+    std::string frame;
+    append_frame(frame, packet);
+    const uint64_t hash = XXH3_64bits(packet.data(), packet.size());
+    EXPECT_EQ(frame.substr(4, 4), std::string(reinterpret_cast<const char*>(&hash), 4));
   }
 }
 
