@@ -61,7 +61,13 @@ PyObject* from_bytes(roamtree_bytes bytes) {
 }
 
 PyObject* from_row(const roamtree_row& row) {
-  return Py_BuildValue("(NNL)", from_bytes(row.key), from_bytes(row.value), row.expires_at_ms);
+  const Reference key(from_bytes(row.key));
+  const Reference value(from_bytes(row.value));
+  const Reference expires_at(row.expires_at_ms != 0
+                                 ? PyFloat_FromDouble(static_cast<double>(row.expires_at_ms) / 1000)
+                                 : Py_NewRef(Py_None));
+  return key && value && expires_at ? PyTuple_Pack(3, key.get(), value.get(), expires_at.get())
+                                    : nullptr;
 }
 
 PyObject* from_step(const roamtree_path_step& step) {

@@ -1,7 +1,6 @@
 #include "base/keys.h"
 
-#include <fmt/format.h>
-
+#include <algorithm>
 #include <charconv>
 
 namespace roamtree {
@@ -15,13 +14,19 @@ std::string end_of_prefix(std::string prefix) {
 }
 
 std::string escape(std::string_view bytes) {
+  const auto is_plain = [](char byte) { return byte >= ' ' && byte <= '~' && byte != '\\'; };
   std::string text;
-  for (const unsigned char byte : bytes) {
-    if (byte >= ' ' && byte <= '~' && byte != '\\') {
-      text.push_back(static_cast<char>(byte));
+  text.reserve(bytes.size());
+  while (!bytes.empty()) {
+    const size_t plain = std::ranges::find_if_not(bytes, is_plain) - bytes.begin();
+    if (plain > 0) {
+      text.append(bytes, 0, plain);
     } else {
-      fmt::format_to(std::back_inserter(text), "\\x{:02x}", byte);
+      constexpr std::string_view kDigits = "0123456789abcdef";
+      const auto byte = static_cast<uint8_t>(bytes.front());
+      text.append({'\\', 'x', kDigits[byte >> 4], kDigits[byte & 15]});
     }
+    bytes.remove_prefix(std::max<size_t>(plain, 1));
   }
   return text;
 }

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_cat.h>
 
 #include <algorithm>
 #include <array>
@@ -36,7 +37,9 @@ bool is_quoted(std::string_view field) {
 
 bool is_padded(std::string_view field) { return field.starts_with(' ') || field.ends_with(' '); }
 
-std::string format_row(const Row& row) { return escape(row.key) + '\t' + escape(row.value) + '\n'; }
+std::string format_row(const Row& row) {
+  return absl::StrCat(escape(row.key), "\t", escape(row.value), "\n");
+}
 
 std::string format_rows(const Rows& rows) {
   std::string text;

@@ -1,5 +1,6 @@
 #include "gateway/resp.h"
 
+#include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -140,7 +141,14 @@ std::string error(std::string_view text) {
 std::string integer(int64_t number) { return fmt::format(":{}\r\n", number); }
 
 std::string bulk(std::string_view bytes) {
-  return fmt::format("${}\r\n{}\r\n", bytes.size(), bytes);
+  std::string out;
+  append_bulk(out, bytes);
+  return out;
+}
+
+void append_bulk(std::string& out, std::string_view bytes) {
+  absl::StrAppend(&out, "$", bytes.size(), "\r\n", absl::string_view(bytes.data(), bytes.size()),
+                  "\r\n");
 }
 
 std::string null(Protocol protocol) { return protocol == Protocol::kResp3 ? "_\r\n" : "$-1\r\n"; }

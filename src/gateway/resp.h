@@ -73,6 +73,7 @@ inline std::string ok() { return status("OK"); }
 std::string error(std::string_view text);
 std::string integer(int64_t number);
 std::string bulk(std::string_view bytes);
+void append_bulk(std::string& out, std::string_view bytes);
 std::string null(Protocol protocol);
 std::string bulk_or_null(const std::optional<std::string>& bytes, Protocol protocol);
 std::string array(size_t elements);

@@ -61,7 +61,7 @@ std::string render_page(const Rows& rows, const Page& page, Cursors& cursors) {
     const std::string_view key = rows[examined].key;
     steps += key.size() * page.pattern.size();
     if (!matches(page.pattern, key)) continue;
-    keys += reply::bulk(key);
+    reply::append_bulk(keys, key);
     count++;
   }
   const bool is_last = examined == rows.size() && rows.size() < page.rows;
@@ -71,8 +71,11 @@ std::string render_page(const Rows& rows, const Page& page, Cursors& cursors) {
 
 std::string render_rows(std::span<const Result> results) {
   std::string rows = reply::array(results.front().rows.size());
+  const std::string pair = reply::array(2);
   for (const RowView row : results.front().rows) {
-    rows += reply::array(2) + reply::bulk(row.key) + reply::bulk(row.value);
+    rows += pair;
+    reply::append_bulk(rows, row.key);
+    reply::append_bulk(rows, row.value);
   }
   return rows;
 }

@@ -65,7 +65,7 @@ def claim_call(spans: Iterable[Span], count: int, value: Data, ttl: float | None
         if result[1] == NO:
             raise SoldOut(f"No span has such a run of {count} absent keys.")
         rows = result[5][:count]
-        return Claim([key for key, _, _ in rows], rows[0][2] / 1000 or None, results)
+        return Claim([key for key, _, _ in rows], rows[0][2], results)
 
     flags = LEAVE_NO_SINGLE if flag("leave_no_single", leave_no_single) else 0
     arguments = (tuple(map(packed_span, items_of("spans", spans))), count, value, milliseconds(ttl),

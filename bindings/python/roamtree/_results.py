@@ -1,12 +1,13 @@
 """What calls return, and the exceptions that stand for their other outcomes."""
 
+from itertools import repeat
 from typing import NamedTuple
 from uuid import UUID
 
 DONE, NO, BAD_INPUT, REFUSED, UNKNOWN = range(5)
 
 # A roamtree_result as a plain tuple, which is several times quicker to make than a named one.
-Result = tuple[int, int, bytes | None, int, int, tuple[tuple[bytes, bytes, int], ...],
+Result = tuple[int, int, bytes | None, int, int, tuple[tuple[bytes, bytes, float | None], ...],
                tuple[tuple[str, int, str, str, str], ...], str, str | None, int,
                tuple[int, ...], int, int]
 
@@ -134,8 +135,8 @@ def entry_of(result: Result, request_id: str | None = None) -> Entry | None:
 
 
 def rows_of(result: Result) -> list[Row]:
-    return [Row(key, value, expires_at_ms / 1000 if expires_at_ms else None)
-            for key, value, expires_at_ms in result[5]]
+    # Row's own constructor is written in Python, and would take half of a long scan's time.
+    return list(map(tuple.__new__, repeat(Row), result[5]))
 
 
 def explanation_of(result: Result) -> Explanation:
