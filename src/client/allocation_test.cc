@@ -105,7 +105,7 @@ TEST_F(Allocations, ALookupAllocatesItselfAndItsValue) {
   const auto get = [&](std::string own_key, auto done) {
     engine.get(std::move(own_key), {}, done);
   };
-  EXPECT_LE(for_each_call(get, reply), 3);
+  EXPECT_LE(for_each_call(get, reply), 2);
 }
 
 TEST_F(Allocations, AScanAllocatesNothingForARow) {
@@ -116,14 +116,14 @@ TEST_F(Allocations, AScanAllocatesNothingForARow) {
   const auto scan = [&](std::string from, auto done) {
     engine.scan({.from = std::move(from), .limit = 20}, done);
   };
-  EXPECT_LE(for_each_call(scan, reply), 6);
+  EXPECT_LE(for_each_call(scan, reply), 5);
 }
 
 TEST_F(Allocations, AWriteAllocatesLittle) {
   const auto erase = [&](std::string own_key, auto done) {
     engine.erase(std::move(own_key), {}, done);
   };
-  EXPECT_LE(for_each_call(erase, {}), 6);
+  EXPECT_LE(for_each_call(erase, {}), 5);
 }
 
 }  // namespace

@@ -43,7 +43,6 @@ void Engine::deliver(pb::Reply& reply) {
   PendingCall* pending = pending_calls_.find_on_wire(reply.call());
   if (pending == nullptr && pending_calls_.is_foreign(reply.call())) has_copy_ = true;
   if (pending == nullptr || pending->attempt_of(reply.call()) < pending->first_attempt) return;
-  pending_calls_.prefetch_after(pending->serial);
   if (pending->sent_to) {
     PendingCall::Destination& to = *pending->sent_to;
     const bool is_latest = reply.call() == pending->on_wire();

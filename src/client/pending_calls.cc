@@ -15,10 +15,8 @@ constexpr Duration kReportPeriod = 100ms;
 // A report goes only to a server that has been heard from within this time. The reports that matter
 // most are made while some server is dead, and must not go to that one.
 constexpr Duration kLongestSilence = 1s;
-// A Call is prefetched so many calls ahead, and the PendingCall that points to it twice as many.
-constexpr uint64_t kPrefetchDistance = 12;
-// The size of a lookup or a scan.
-constexpr size_t kUsualCallBytes = 192;
+// More calls than a busy client ends in a turn. They take a third of a megabyte.
+constexpr size_t kMostSpares = 1024;
 
 }  // namespace
 
@@ -44,10 +42,19 @@ void CallReport::send_if_due(net::Transport& transport, Instant now) {
 PendingCall& PendingCalls::add(std::unique_ptr<Call> call) {
   if (++size_ * 2 > slots_.size()) double_slots();
   while (slot_of(next_serial_) != nullptr) next_serial_++;
-  PendingCall& pending = *(slot_of(next_serial_) = std::make_unique_for_overwrite<PendingCall>());
+  PendingCall& pending = *(slot_of(next_serial_) = take_spare());
   pending.call = std::move(call);
   pending.serial = next_serial_++;
   return pending;
+}
+
+std::unique_ptr<PendingCall> PendingCalls::take_spare() {
+  if (spares_.empty()) return std::make_unique<PendingCall>();
+  std::unique_ptr<PendingCall> spare = std::move(spares_.back());
+  spares_.pop_back();
+  // Calls begin in batches, by when the spares may have left the processor's cache.
+  if (!spares_.empty()) prefetch<sizeof(PendingCall)>(spares_.back().get());
+  return spare;
 }
 
 void PendingCalls::double_slots() {
@@ -59,19 +66,14 @@ void PendingCalls::double_slots() {
 std::unique_ptr<Call> PendingCalls::remove(PendingCall& pending) {
   set_timer(pending, kNever);
   std::unique_ptr<Call> call = std::move(pending.call);
-  slot_of(pending.serial).reset();
+  std::unique_ptr<PendingCall> ended = std::move(slot_of(pending.serial));
+  if (spares_.size() < kMostSpares) {
+    std::destroy_at(ended.get());
+    new (ended.get()) PendingCall;
+    spares_.push_back(std::move(ended));
+  }
   size_--;
   return call;
-}
-
-void PendingCalls::prefetch_after(uint64_t serial) {
-  const uint64_t end = std::min(serial + 2 * kPrefetchDistance, next_serial_ + kPrefetchDistance);
-  for (prefetched_ = std::max(prefetched_, serial); prefetched_ < end; prefetched_++) {
-    if (const PendingCall* far = slot_of(prefetched_).get()) prefetch<sizeof(PendingCall)>(far);
-    if (const PendingCall* near = slot_of(prefetched_ - kPrefetchDistance).get()) {
-      prefetch<kUsualCallBytes>(near->call.get());
-    }
-  }
 }
 
 bool PendingCalls::is_foreign(uint64_t on_wire) {

@@ -141,9 +141,6 @@ class PendingCalls {
     PendingCall* pending = slot_of(name).get();
     return pending != nullptr && pending->is_named() && pending->name() == name ? pending : nullptr;
   }
-  // Answers come roughly in the order of their calls, whose memory has often left the processor's
-  // cache by then. This asks for that of the calls which followed the one with this number.
-  void prefetch_after(uint64_t serial);
   // For a number that `find_on_wire` does not find: whether it is surely not that of a call which
   // has ended here.
   bool is_foreign(uint64_t on_wire);
@@ -163,6 +160,7 @@ class PendingCalls {
   std::unique_ptr<PendingCall>& slot_of(uint64_t serial) {
     return slots_[serial & (slots_.size() - 1)];
   }
+  std::unique_ptr<PendingCall> take_spare();
   void double_slots();
 
   const Duration lookahead_;
@@ -171,8 +169,8 @@ class PendingCalls {
   // skipped, so nothing collides, and calls that began together lie together.
   std::vector<std::unique_ptr<PendingCall>> slots_{kFewestSlots};
   size_t size_ = 0;
-  // The calls below this serial number have been prefetched.
-  uint64_t prefetched_ = 0;
+  // Those of calls that have ended, made as new.
+  std::vector<std::unique_ptr<PendingCall>> spares_;
   // The timers that run out before `horizon_`, with the serial numbers of their calls.
   absl::btree_set<std::pair<Instant, uint64_t>> timers_;
   Instant horizon_{};

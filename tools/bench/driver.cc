@@ -74,7 +74,10 @@ void Driver::send_next(Instant turn) {
   if (!call) return;
   // Small enough that std::function does not allocate.
   target_->start(std::move(call->request), [this, slot = call->slot](const Result& result) {
-    own_cpu_.spend([&] { caller_.answered(slot, result, now()); });
+    own_cpu_.spend([&] {
+      caller_.prefetch(slot);
+      caller_.answered(slot, result, now());
+    });
   });
 }
 

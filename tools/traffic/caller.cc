@@ -103,6 +103,7 @@ std::optional<Caller::Call> Caller::take(Instant now) {
   const uint32_t slot = free_slots_.back();
   free_slots_.pop_back();
   flights_[slot] = flight;
+  if (!free_slots_.empty()) prefetch(free_slots_.back());
   if (flight.operation.verb == Verb::kDelete) checker_.own_keys().deleting(flight.operation.key);
   return Call{slot, request_for(flight, timeout)};
 }

@@ -16,6 +16,7 @@
 #include <string>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "traffic/answers.h"
 #include "traffic/live_counts.h"
 #include "traffic/purchases.h"
@@ -58,6 +59,8 @@ class Caller {
   // the operation as an error instead.
   std::optional<Call> take(Instant now);
   void answered(uint32_t slot, const Result& result, Instant now);
+  // Asks for the memory that `answered` will need.
+  void prefetch(uint32_t slot) const { roamtree::prefetch<sizeof(Flight)>(&flights_[slot]); }
   size_t in_flight() const { return flights_.size() - free_slots_.size(); }
 
   // Adds the client library's totals to the timeline. Call it at least once in each kTickLength.
