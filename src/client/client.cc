@@ -225,6 +225,8 @@ class Runner {
     run_until(now);
     if (thrown_) return;
     const Engine::Departure next = engine_.next_departure();
+    // A relay sends one packet in a gap.
+    if (next.latest > now) loop_.stop_pacing();
     YieldingProcess yielding(engine_, loop_, std::max(deadline, next.earliest));
     run(yielding, std::max({deadline, next.latest, loop_.resume_at()}));
   }

@@ -45,6 +45,8 @@ class EventLoop final : private Turns::Inputs {
 
   // No turn begins before this, unless the pause is cut short.
   Instant resume_at() const { return turns_.resume_at(); }
+  // For a caller that knows that little will arrive, so that a pause would only add a wake-up.
+  void stop_pacing() { turns_.stop_pacing(); }
 
   // Returns after `stop`.
   void run(Process& process) { run_until(process, kNever); }

@@ -23,6 +23,11 @@ class Pacer {
   // Ends the pause for a caller that has already let its work gather, which should not wait twice.
   // This works at most once in each pace, in case the caller brings its work piece by piece.
   void cut_pause_short(Instant now);
+  // Stops pausing, until the rate of arrivals has been judged again.
+  void stop() {
+    credit_ = 0;
+    resume_at_ = {};
+  }
   // The next turn should not begin before this.
   Instant resume_at() const { return resume_at_; }
   bool is_pacing() const { return credit_ > 0; }

@@ -45,6 +45,7 @@ class Turns {
   Instant wanted_at() const { return wanted_at_; }
   // The thread that runs the loop has brought a batch of tasks, which should not wait twice.
   void cut_pause_short(Instant now) { pacer_.cut_pause_short(now); }
+  void stop_pacing() { pacer_.stop(); }
 
   void set_pace(Duration pace) { pacer_.set_pace(std::min(pace, longest_pace_)); }
 
