@@ -54,7 +54,7 @@ struct Settings {
   // When the warm-up begins, in seconds since 1970.
   std::optional<double> start_at;
   // A client sends at most this often. What falls due in between waits, and the wait counts.
-  double batch_ms = 1;
+  double batch_ms = 0.5;
   // Clients are pinned to these in turn.
   std::vector<int> cpus;
   // If given, the servers' cost is the CPU time of these processes on this machine.
