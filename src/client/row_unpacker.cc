@@ -27,6 +27,18 @@ void copy_ends(char* to, const char* from, size_t size) {
   std::copy_n(from, size, to);
 }
 
+// Most of what a long scan costs is touching new memory, and each move to a larger buffer touches
+// all of it again. Room that is only reserved costs nothing, so the buffer grows in long steps.
+void grow(std::vector<char>& bytes, size_t size) {
+  constexpr size_t kLongScanBytes = 128 << 10;
+  constexpr size_t kGrowth = 8;
+  constexpr size_t kLongestStepBytes = 32 << 20;
+  if (bytes.size() >= kLongScanBytes && size > bytes.capacity() && size < kLongestStepBytes) {
+    bytes.reserve(std::min(size * kGrowth, size + kLongestStepBytes));
+  }
+  bytes.resize(size);
+}
+
 }  // namespace
 
 void RowUnpacker::append(std::string_view packed, size_t most, Rows& rows) {
@@ -44,7 +56,7 @@ void RowUnpacker::append(std::string_view packed, size_t most, Rows& rows) {
       const size_t likely_rows =
           std::min({most, kMostRowsToReserve, 1 + unread / (value_size + 3)});
       rows.entries_.reserve(likely_rows);
-      rows.bytes_.resize(end + unread + (likely_rows - 1) * key_size);
+      grow(rows.bytes_, end + unread + (likely_rows - 1) * key_size);
     }
     char* const bytes = rows.bytes_.data();
     copy(bytes + offset, bytes + previous, row.shared);
