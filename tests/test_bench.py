@@ -5,6 +5,7 @@ import os
 import re
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -55,6 +56,26 @@ def test_holds_with_request_ids_are_made_and_checked(new_cluster, tmp_path):
     # Those holds mislead no later run.
     assert finish(start(cluster, "run", index, *flags))["errors"] == 0
     finish(start(cluster, "count", index))
+
+
+def test_behind_a_relay_a_client_sleeps_about_twice_in_a_gap(new_cluster):
+    cluster, index, gap_ms, seconds = new_cluster(), ["--workload", "onsale"], 5, 4
+    finish(start(cluster, "load", index))
+    cluster("topology", "--relays", "1", "--gap-ms", str(gap_ms))
+    run = start(cluster, "run", index, "--clients", 1, "--rate", 5000, "--seconds", seconds + 2,
+                "--warmup", 1, "--policy", "route")
+    time.sleep(2)
+    client = Path(f"/proc/{run.pid}/task/{run.pid}/children").read_text().strip()
+
+    def sleeps():
+        status = Path(f"/proc/{client}/status").read_text()
+        return int(re.search(r"^voluntary_ctxt_switches:\s*(\d+)", status, re.MULTILINE)[1])
+
+    began, before = time.monotonic(), sleeps()
+    time.sleep(seconds)
+    slept, gaps = sleeps() - before, (time.monotonic() - began) * 1000 / gap_ms
+    assert finish(run)["errors"] == 0
+    assert slept < 3 * gaps
 
 
 def test_the_script_alternates_between_builds(tmp_path):

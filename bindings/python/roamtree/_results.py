@@ -1,7 +1,8 @@
 """What calls return, and the exceptions that stand for their other outcomes."""
 
+from collections.abc import Callable
 from itertools import repeat
-from typing import NamedTuple
+from typing import Any, NamedTuple
 from uuid import UUID
 
 DONE, NO, BAD_INPUT, REFUSED, UNKNOWN = range(5)
@@ -136,7 +137,8 @@ def entry_of(result: Result, request_id: str | None = None) -> Entry | None:
 
 def rows_of(result: Result) -> list[Row]:
     # Row's own constructor is written in Python, and would take half of a long scan's time.
-    return list(map(tuple.__new__, repeat(Row), result[5]))
+    new_row: Callable[..., Any] = tuple.__new__
+    return list(map(new_row, repeat(Row), result[5]))
 
 
 def explanation_of(result: Result) -> Explanation:
