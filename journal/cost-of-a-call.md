@@ -19,7 +19,7 @@ On the fleet, ten clients share four slow cores. Profiles of 44c0591 showed two 
 
 ## In all
 
-These include the new [waits](few-waits.md), relays, decoder and rule for mirrors.
+These include the new waits, relays, decoder and rule for mirrors.
 
 | | 44c0591 | Now |
 |---|---|---|
