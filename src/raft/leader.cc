@@ -130,9 +130,14 @@ void Leader::send_appends(bool heartbeat) {
 void Leader::ask_to_confirm_reads() {
   const ReadIndex::Ask ask = read_index_.poll(stamp_, acked_at_);
   if (ask == ReadIndex::Ask::kNobody) return;
+  // The spares come last. Without writes none could overtake a voter that has stalled.
+  Instant slowest = kNever;
   for (Progress& other : tracker_.all()) {
     if (!state_.log.membership().is_voter(other.id())) continue;
-    if (ask == ReadIndex::Ask::kAllVoters || !other.is_spare()) other.ask_for_reply();
+    if (!other.is_spare()) slowest = std::min(slowest, other.acked_at() + read_index_.timeout());
+    if (ask == ReadIndex::Ask::kAllVoters || !other.is_spare() || other.acked_at() > slowest) {
+      other.ask_for_reply();
+    }
   }
 }
 

@@ -11,7 +11,8 @@
 // turn that has taken tickets ends with a *round* of appends that ask for a reply at once, whether
 // or not earlier rounds have ended. It goes to a quorum, in the packet that carries the turn's
 // entries and the rounds of other groups. One round at a time is timed. When that takes twice as
-// long as usual, the spares are asked too for a while, as in raft/hedge.h.
+// long as usual, the spares are asked too for a while, as in raft/hedge.h, and
+// then for as long as they are that far ahead.
 #pragma once
 
 #include "raft/state.h"
@@ -29,6 +30,8 @@ class ReadIndex {
   // Whom to ask with the appends that will carry `stamp`. A quorum has echoed `confirmed`.
   Ask poll(Instant stamp, ReadTicket confirmed);
   Instant deadline() const;
+  // A round that takes longer is late.
+  Duration timeout() const;
 
  private:
   struct Round {
@@ -36,8 +39,6 @@ class ReadIndex {
     Instant began;
     Ask asked;
   };
-
-  Duration timeout() const;
 
   const State& state_;
   ReadTicket wanted_ = ReadTicket::min();

@@ -94,6 +94,17 @@ TEST_F(Confirmation, GoesRoundEitherFollower) {
   }
 }
 
+TEST_F(Confirmation, WaitsOnlyOnceForAFollowerThatHasStalled) {
+  for (const PeerId silent : {B, C}) {
+    learn_the_usual_time();
+    group.isolate(silent);
+    wait_of_a_read();
+    for (int read = 0; read < 100; read++) ASSERT_LE(wait_of_a_read(), 3ms);
+    group.heal();
+    group.run_for(100ms);
+  }
+}
+
 TEST_F(Confirmation, WorksWithFollowersThatIgnoreTheRequestForHaste) {
   group.filter = [](PeerId /*from*/, PeerId /*to*/, const pb::RaftMessage& message) {
     if (message.has_append()) {
