@@ -3,6 +3,8 @@
 **Status: fixed.** No answer to a client rests on the lease any more. A home answers a read only once a majority has said, after the read arrived, that it still leads.
 A hold is dated and judged only by what the members said of their clocks in that round. It costs every read, and every write of a hold, a round trip between servers. No fix is cheaper, since such a machine has no clock that could tell it of the pause.
 
+*A client now [asks a follower itself](witnesses.md), so most reads take one round trip again.*
+
 ## How it showed
 
 A home was paused with its clocks. Another was elected, and confirmed a write. A read that began after that reached the first home before any word of the election did, and got the old value.
