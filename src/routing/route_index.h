@@ -53,7 +53,28 @@ class RouteIndex {
     return values_[at + static_cast<size_t>(heads_[at] < head)];
   }
 
+  // Makes `value` hold from `low` up to `high`. Returns false, with nothing changed, if the index
+  // cannot have those boundaries. None is ever taken out, so `size` only grows.
+  bool assign(std::string_view low, std::string_view high, Value value) {
+    if (high.empty() || !low.starts_with(prefix_) || !high.starts_with(prefix_)) return false;
+    const auto first = add_boundary(head_of(low));
+    add_boundary(head_of(high));
+    const auto last = std::ranges::lower_bound(heads_, head_of(high)) - heads_.begin();
+    for (auto at = first; at <= last; at++) values_[at] = value;
+    return true;
+  }
+  size_t size() const { return heads_.size(); }
+
  private:
+  // Returns the place of the value that holds after the keys with this head.
+  ptrdiff_t add_boundary(absl::uint128 head) {
+    const ptrdiff_t after = std::ranges::upper_bound(heads_, head) - heads_.begin();
+    if (after > 0 && heads_[after - 1] == head) return after;
+    heads_.insert(heads_.begin() + after, head);
+    values_.insert(values_.begin() + after, values_[after]);
+    return after + 1;
+  }
+
   absl::uint128 head_of(std::string_view key) const {
     key.remove_prefix(prefix_.size());
     std::array<char, sizeof(absl::uint128)> padded{};

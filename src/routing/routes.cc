@@ -75,6 +75,15 @@ void Routes::build_index() const {
   index_.emplace(first, boundaries);
 }
 
+// A large cluster has some 20,000 routes, of which several change in each second of a sale.
+void Routes::update_index(const Map::value_type& route) {
+  const auto& [low, stretch] = route;
+  if (!index_ || index_->size() > 2 * map_.size() ||
+      !index_->assign(low, stretch.high, stretch.owner)) {
+    drop_index();
+  }
+}
+
 void Routes::drop_index() {
   index_.reset();
   finds_without_index_ = 0;
@@ -103,15 +112,16 @@ bool Routes::learn(const KeyRange& range, Owner owner) {
       const std::string_view next = entry == map_.end() ? std::string_view() : entry->first;
       Stretch gap{std::string(lower_high(next, range.high)), owner};
       entry = map_.emplace(cursor, std::move(gap)).first;
+      update_index(*entry);
       changed = true;
     } else if (entry->second.owner.epoch < owner.epoch) {
       entry->second.owner = owner;
+      update_index(*entry);
       changed = true;
     }
     cursor = entry->second.high;
   } while (cursor != range.high);
   coalesce(range);
-  if (changed) drop_index();
   return changed;
 }
 

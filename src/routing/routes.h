@@ -66,12 +66,13 @@ class Routes {
 
  private:
   void build_index() const;
+  void update_index(const Map::value_type& route);
   void drop_index();
   void split_at(const std::string& key);
   void coalesce(const KeyRange& range);
 
   Map map_;
-  // After a change, it is built again once enough lookups have gone without it to pay for that.
+  // Once dropped, it is built again when enough lookups have gone without it to pay for that.
   mutable std::optional<RouteIndex<Owner>> index_;
   mutable size_t finds_without_index_ = 0;
   std::string trim_from_;
