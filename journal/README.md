@@ -326,7 +326,7 @@ The bugs known at commit 2d7bd97, and those found since. L is lost data or a wro
 | | |
 |---|---|
 | `onsale`, `browse`, `uniform` | The benchmark's [workloads](../docs/benchmarking.md#workloads). The first is the main job |
-| The fleet, the peak | [100 virtual machines](../docs/performance.md#the-fleet), and 1.5M operations a second of `onsale` on them |
+| The fleet, the peak | [100 virtual machines](figures-of-0.2.0-on-a-fleet.md#the-fleet), and 1.5M operations a second of `onsale` on them |
 | The limit, capacity | A p99 of 10 ms on one machine, or 50 with a round trip of 2 ms; and [the highest rate within it](../docs/benchmarking.md#capacity) |
 | The first version | The tag `first-version`, which [later ones are measured against](first-version.md) |
 | Turn, pace | One round of a process's event loop, and [the time between two](pacing.md) |

@@ -75,7 +75,7 @@ the second. So trust what the logs showed more than a difference between two row
 | 18 | A freshly loaded index, [cheaper operations](hot-path.md); 5.5 ms | 40 | 17 / 25 | 33 / 34 / 45 | 0 |
 | 19 | The same with 4 ms | 40 | 16 / 24 | 31 / 32 / 42 | 0 |
 
-What came of it is in [performance.md](../docs/performance.md). Why 18 and 19 are so much better than 15 and 17 is not
+What came of it is in [the figures of 0.2.0](figures-of-0.2.0-on-a-fleet.md). Why 18 and 19 are so much better than 15 and 17 is not
 known for sure. The earlier index had been through ten runs in twenty minutes, each of which left 400 clients' retry marks
 to travel with every move, and it may still have been repairing the machine of run 13.
 

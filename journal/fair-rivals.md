@@ -48,7 +48,7 @@ whole kernel, with the disk's share, 22%. No policy touches the first. Relays ta
 parse and write each operation twice more. And a hot leaf is written about 25 times between one client's reads, so a copy always comes whole, at
 the price of the three shipped reads that it replaces.
 
-The choice pays on this workload only where packets are the limit, as with 400 clients on [separate machines](../docs/performance.md).
+The choice pays on this workload only where packets are the limit, as with 400 clients on [separate machines](figures-of-0.2.0-on-a-fleet.md).
 Relays answering from copies of their own were not built for this: with a hundred clients that would move the reads' work between servers, and not lessen it.
 
 ### More clients

@@ -1,6 +1,6 @@
 # Earlier runs on the fleet
 
-Runs that [later ones](../docs/performance.md) replaced, as they were written up. First those of cfc03d5, when the floor was 33.8 ms.
+Runs that [later ones](figures-of-0.2.0-on-a-fleet.md) replaced, as they were written up. First those of cfc03d5, when the floor was 33.8 ms.
 
 ## Every run
 

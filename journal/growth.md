@@ -2,7 +2,7 @@
 
 ## The problem
 
-Capacity on `uniform` should grow with the servers, and on the fleet it grew by less ([the figures](../docs/performance.md#growth)). With no hot keys, no client
+Capacity on `uniform` should grow with the servers, and on the fleet it grew by less ([the figures](figures-of-0.2.0-on-a-fleet.md#growth)). With no hot keys, no client
 has two operations for one server at once, so each is a packet each way: 0.98 sent by the clients and 1.14 by the servers, at 450,000 a second.
 Packets are what these machines are short of.
 

@@ -9,7 +9,7 @@ The simulator had shown none of this. Judge the next design on real machines fir
 ## The runs
 
 Three fleets of 100 machines with 4 cores, 2 billion keys and TLS. All were slow: their floors were 58, 39 and 46 ms, against 22 to 24 in
-[the published runs](../docs/performance.md). So no code could be expected to meet the limit of 50 ms on the first, and barely on the others. Each row is one run, with 5 s of warm-up from cold clients.
+[the published runs](figures-of-0.2.0-on-a-fleet.md). So no code could be expected to meet the limit of 50 ms on the first, and barely on the others. Each row is one run, with 5 s of warm-up from cold clients.
 Latencies are lookup / write, in ms, and "settled" is the writes' p99 in the seconds away from a start or an opening. The summaries are in [results/fleet-new-control.jsonl](../docs/results/fleet-new-control.jsonl).
 
 | Floor | Code | Workload at 1.5M | Seconds | p50 | Settled | Slowest call at an opening | Errors |

@@ -1,6 +1,6 @@
 # Earlier runs on one machine
 
-[Later runs on quiet machines](../docs/performance-one-machine.md) replace these.
+[Later runs on quiet machines](figures-of-0.2.0-on-one-machine.md) replace these.
 
 **These runs do not establish the capacity of any of the three.** The machine was shared with builds and simulations at the
 lowest priority, on the same cores and disk, and even at low rates every system's p99 was mostly 5 ms or more, half of the limit.

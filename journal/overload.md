@@ -52,7 +52,7 @@ more than the quickest.
 | After | 750,000 | 415,000 to 511,000 | about 33,000 |
 
 So quick refusals cost throughput where packets are the limit, because a long queue makes full packets. The rest of the cure is to
-[stop adding carriers](how-many-carriers.md). [The fleet's figures](../docs/performance.md#beyond-capacity) are with both.
+[stop adding carriers](how-many-carriers.md). [The fleet's figures](figures-of-0.2.0-on-a-fleet.md#beyond-capacity) are with both.
 
 **Three mistakes, none of them seen in the measurements.** At first any late reply narrowed its lane. With every disk slow, writes are late
 though nothing is queued, and `SlowServer.AmongOthersAsSlow...` had its calls refused. A burst just after an overload

@@ -1,6 +1,6 @@
 # Giving etcd and Redis their best chance
 
-**The problem.** A win over a weakened rival is worth nothing. [The results](../docs/performance-one-machine.md) are elsewhere; this is
+**The problem.** A win over a weakened rival is worth nothing. [The results](figures-of-0.2.0-on-one-machine.md) are elsewhere; this is
 how the rivals are driven and set up. The trials were 3 or 4 s each on a shared machine
 ([all of them](../docs/results/one-machine-peer-settings.jsonl)), so only large differences mean anything.
 

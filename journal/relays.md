@@ -5,7 +5,7 @@ Whether to use a relay, and which, now follows [from prices](relays-by-price.md)
 ## The problem
 
 At the peak, each of 400 clients has under four operations a millisecond, for a dozen or more hot homes.
-Nearly every operation is then a packet each way. On the fleet of [performance.md](../docs/performance.md), a
+Nearly every operation is then a packet each way. On the fleet of [the figures of 0.2.0](figures-of-0.2.0-on-a-fleet.md), a
 program with that shape of traffic and no tree behind it has a p99 of 146 ms going direct, and 19 ms through
 24 relays to 16 homes. The machines' packets go through a tunnel in user space, which takes more processor
 time than roamtree does.

@@ -35,7 +35,7 @@ This needs no hint, and works in the middle of a branch too. An event that opens
 | Capacity, confirmed for 65 s | not measured | 152,000, at 18 / 31. It failed 160,000 |
 | Five minutes at 70% of that | | 14 / 23, and nothing slower than 67 |
 
-So on one machine the futile moves cost little until the home is nearly full. [On the fleet](../docs/performance.md), the p99 at 100,000 fell from 182 / 221 to 28 / 46 (692de39), but that was another fleet, and its relays had changed too.
+So on one machine the futile moves cost little until the home is nearly full. [On the fleet](figures-of-0.2.0-on-a-fleet.md), the p99 at 100,000 fell from 182 / 221 to 28 / 46 (692de39), but that was another fleet, and its relays had changed too.
 
 The home's profile at its limit is flat: applying entries 25%, sending 19%, taking operations 17%. Looking for a slice to lend was 5%, and now skips the tail.
 

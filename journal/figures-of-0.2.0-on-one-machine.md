@@ -1,6 +1,6 @@
-# On one machine
+# The figures of 0.2.0 on one machine
 
-**These figures are from before mirrors, windows, batches of writes and [confirmed reads](../journal/L6-paused-home-reads-stale.md).** They have not been measured again.
+**These figures are from before mirrors, windows, batches of writes and [confirmed reads](L6-paused-home-reads-stale.md).** They have not been measured again.
 
 With 12 cores for the servers, commit 27c5176 served **850,000 `onsale` operations a second within the 10 ms limit**. No run had a wrong answer.
 The first four rows are of [the latest quiet runs](#the-latest-quiet-runs), at 27c5176, and the rest, unless stated, of older commits on other machines. [Later code on a busy machine](#the-latest-runs-on-a-busy-machine) just missed the limit at that rate.
@@ -41,7 +41,7 @@ To see whether the code or the machine had changed, b14eca1 and 2ddf333 then ran
 | 850,000 a second, 15 s | 8.7, 10.5, 9.5 | 9.7, **117**, 11.1 |
 | Wide records at 120,000, 20 s | 5.9, 13.8 | **147**, 6.1 |
 
-Once nothing else ran but about forty idle servers, four more such runs of wide records on 2ddf333 had 5.5 or 5.6 ms, two of them without [kept pages](../journal/stalls.md#pages). But `scripts/measure-large-data` then had
+Once nothing else ran but about forty idle servers, four more such runs of wide records on 2ddf333 had 5.5 or 5.6 ms, two of them without [kept pages](stalls.md#pages). But `scripts/measure-large-data` then had
 **3.0 / 3.3 / 28.7 ms over 65 s of wide records**, and 3.8 / 4.2 / 7.6 with four times memory, where writes were late in 4 of 63 seconds. The cause was not found, and **a regression is not ruled out**.
 
 Against `first-version`, in turn, once each. `onsale` had 100 clients, a 2 ms round trip and the 50 ms limit, for 65 s. The rest ran at 100,000 a second for 5 s (`shift`: 18). "No" marks a run that was not within its limit.
@@ -61,7 +61,7 @@ Against `first-version`, in turn, once each. `onsale` had 100 clients, a 2 ms ro
 
 Commit 27c5176, on a virtual Xeon of 32 cores that ran one measurement at a time, with an occasional small build beside it. Each rate ran once, for 65 s, with
 20 clients, 20 million keys (a million for etcd) and 12 cores for the servers. The rates are further apart than the 5% that capacity asks for.
-[The summaries](results/one-machine-peers.jsonl).
+[The summaries](../docs/results/one-machine-peers.jsonl).
 
 ```sh
 scripts/compare-peers --seconds 65 --etcd-keys 1000000 --etcd-leader-only --roamtree-rate 850000 --redis-rate 70000 --etcd-rate 8000
@@ -108,15 +108,15 @@ The sections below are older. Machines A, B and C were virtual, ran nothing else
 takes 0.2 to 0.3 ms. They differ, so compare within a table. Servers had cores 0 to 11 (12 of roamtree, three of etcd, or one Redis), and the clients the
 rest. The index had 20 million keys. Latencies are lookup / scan / write, and CPU is for each operation.
 
-Each rate ran once, unless stated, and rates were bracketed more coarsely than the 5% that [capacity](benchmarking.md#capacity) asks for.
+Each rate ran once, unless stated, and rates were bracketed more coarsely than the 5% that [capacity](../docs/benchmarking.md#capacity) asks for.
 The runs of one system and version in a table shared one load, in the order shown; `scripts/measure` takes the same steps, but loads for each.
-[Every run's summary](results/one-machine-quiet.csv) has its seed, p99.9 and maximum. [Earlier runs](../journal/one-machine-earlier.md),
+[Every run's summary](../docs/results/one-machine-quiet.csv) has its seed, p99.9 and maximum. [Earlier runs](one-machine-earlier.md),
 of older commits and mostly on a busy machine, were worse.
 
 ## Beside etcd and Redis
 
 Machine B, commit 1a13821, 20 clients, 65 s at each rate. Redis 7.0 is not replicated, and etcd 3.4 held only a million keys; both favour them.
-[How they were set up](../journal/peers.md).
+[How they were set up](peers.md).
 
 ```sh
 scripts/measure --clients 20 --seconds 65 --rate 652000
@@ -137,7 +137,7 @@ scripts/compare-peers --systems redis etcd --etcd-keys 1000000 --etcd-leader-onl
 | etcd | 6,000 | 1.5 / 1.6 / 1.6 | 3.8 / 4.0 / 3.5 | no: lookup p99 in 6 of 63 seconds | 1,300 |
 | etcd | 9,000 | 1.8 / 1.9 / 1.8 | 4.0 / 4.2 / 3.5 | **yes** | 1,600 |
 
-The writes' p99 sets roamtree's capacity, long before its cores do ([where a write's time goes](../journal/one-machine.md)). etcd's pass is a narrow one: it failed at two
+The writes' p99 sets roamtree's capacity, long before its cores do ([where a write's time goes](one-machine.md)). etcd's pass is a narrow one: it failed at two
 lower rates. The host was busier for roamtree's runs, in which the cores waited 98 s in all for it, against 1 and 2 s for the others.
 
 The whole curve, from `scripts/compare-peers --seconds 6 --warmup 2` on machine A, at d6a6f24:
@@ -199,12 +199,12 @@ scripts/measure --workload uniform --clients 20 --rate 100000 --warmup 2 --secon
 | `shift` | 4.5 / 6.1 / 8.3 | 7.9 / 9.2 / 15.1 | 9.3, 20.2 | 25.0, 28.3 |
 
 **Latency is lower on all but `shift`, and CPU is higher on most.** On the two `paper` workloads the servers spend 3.4 and 4 times as much, and the
-clients send four times the packets. That fits a hot range spread over more servers, and [loops that spend spare time on shorter waits](../journal/pacing.md),
+clients send four times the packets. That fits a hot range spread over more servers, and [loops that spend spare time on shorter waits](pacing.md),
 but neither was tested here. On `shift` the new version costs 2.7 times the server CPU, and **breaks the limit that the first version kept**: its lookups were late in 7 of 18 seconds. The cause was not found.
 
 ## What expiry, TLS and monitoring cost
 
-Machine A. f1686e9 is from before all three. Much else changed by d6a6f24, including cheaper operations and [carriers](../journal/carriers.md),
+Machine A. f1686e9 is from before all three. Much else changed by d6a6f24, including cheaper operations and [carriers](carriers.md),
 so **this does not isolate their cost**. Three rounds in turn, each build on a new cluster.
 
 ```sh
@@ -240,12 +240,12 @@ scripts/measure --row expiry --servers 6 --clients 6    # scattered holds
 | Side by side | 1.48 | 2.6 / 2.6 / 5.5 | 3.2 / 3.2 / 6.8 | **yes** |
 | In every leaf | **8.45** | 2.5 / 2.5 / 4.7 | 4.0 / 8.4 / 8.1 | **yes**, over the first 5 s |
 
-The work is by the leaf. In these runs each server cleared 4,000 leaves a second; it now [uses its spare time](../journal/sweeping.md).
+The work is by the leaf. In these runs each server cleared 4,000 leaves a second; it now [uses its spare time](sweeping.md).
 
 ## Wide records, and four times as much data as memory
 
 `scripts/measure-large-data` at 1a13821: 120,000 a second for 65 s, on a 32-core Xeon **with other work on it** (load average 15 to 23, the run's own included).
-[The summaries](results/one-machine-memory.jsonl) are there with the later ones.
+[The summaries](../docs/results/one-machine-memory.jsonl) are there with the later ones.
 
 | | p50 ms | p99 ms | Within 10 ms |
 |---|---|---|---|
@@ -257,7 +257,7 @@ The percentiles include the tenth of operations that go to cold keys. The host m
 
 ## When idle
 
-From an older commit, on the busy Xeon ([the summaries](results/one-machine-idle.jsonl)). One client at 100 operations a second for 8 s, with `--batch-ms 0`, a million keys, and `--rtt-ms` on every link.
+From an older commit, on the busy Xeon ([the summaries](../docs/results/one-machine-idle.jsonl)). One client at 100 operations a second for 8 s, with `--batch-ms 0`, a million keys, and `--rtt-ms` on every link.
 
 | Round trip | p50 ms | p99 ms |
 |---|---|---|
