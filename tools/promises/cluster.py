@@ -18,7 +18,9 @@ p.add_argument(
     default=0,
     help="what each send costs a server",
 )
-p.add_argument("--relays", type=int, default=0, help="send all calls through this many relays")
+p.add_argument("--topology", default="", help="flags for `roamtree topology` at the start")
+p.add_argument("--reshape", action="store_true", help="change the topology every few seconds")
+p.add_argument("--rivals", action="store_true", help="many more writes that lose, and have no ID")
 p.add_argument("--watch", type=int, default=75, help="seconds for which a lasting fault is watched")
 p.add_argument("--group", type=int, help="aim every fault at this group")
 p.add_argument("--skew", action="store_true", help="half of the machines count leases 9%% slow")
@@ -28,7 +30,7 @@ p.add_argument(
     "--large", action="store_true", help="keys of up to 1,024 bytes, and values of up to 16,384"
 )
 p.add_argument(
-    "--old", metavar="PROGRAM", help="begin with this roamtree of 0.4.0, for the faults `upgrade`"
+    "--old", metavar="PROGRAM", help="begin with this older roamtree, for the faults `upgrade`"
 )
 p.add_argument(
     "--program", help="another roamtree for the servers and gateways, such as one with a sanitizer"
@@ -326,6 +328,10 @@ def is_healthy():
     )
 
 
+def set_topology(flags: str) -> bool:
+    return rt("topology", *flags.split(), timeout=10).returncode == 0
+
+
 def group_of(name):
     found = re.findall(r"^branch, leaf +(\d+)", rt("explain", "get", key_of(name)).stdout, re.M)
     return int(found[-1]) if found else None
@@ -451,6 +457,8 @@ sites = [Host(f"c{i}", 200 + i) for i in range(3)]  # The clients' machines, eac
 CLUSTER = os.environ["ROAMTREE_CLUSTER"] = ",".join(s.address for s in servers)
 if A.large:
     os.environ["LARGE"] = "1"
+if A.rivals:
+    os.environ["RIVALS"] = "1"
 POLICIES = ["fetch", "ship", "route", "static", "repeat"]
 recorders = [
     Client(

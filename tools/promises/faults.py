@@ -1,6 +1,7 @@
 """The faults. Each gets a group's leader and two followers, and undoes itself, but for cuts, which nemesis.py heals."""
 
 import errno, glob
+from collections.abc import Callable
 from cluster import *
 
 
@@ -282,6 +283,101 @@ def roll(some, program=None, *flags):
 
 def rolling_restart(a, b, c):
     roll(servers)
+
+
+# Witnesses.
+def cut_clients_from_witnesses(a: Server, b: Server, c: Server) -> None:
+    for witness in b, c:
+        cut([witness], sites, both=rng.random() < 0.5)
+        hold(0.5, 1.5)
+
+
+def deposed_in_sleep(a: Server, b: Server, c: Server) -> None:
+    """A home and some clients sleep through an election. Only the witnesses can tell them of it."""
+    began, sleeping = now(), [r for r in running(recorders) if r.site is sites[1]]
+    processes = [a.process] + [r.process for r in sleeping]
+    for process in processes:
+        process.send_signal(signal.SIGSTOP)
+    cut([a], servers)
+    hold(1, 2)
+    for process in processes:
+        process.send_signal(signal.SIGCONT)
+    hold(0.5, 1)
+    for r in sleeping:
+        note("@paused", r.name, began)
+
+
+def late_answers(a: Server, b: Server, c: Server) -> None:
+    """Clients are heard, but not answered. So a write that has won is tried again, and would lose."""
+    for _ in range(4):
+        cut(rng.choice([[a], servers]), sites[1:], both=False)
+        hold(0.2, 1)
+        heal()
+        hold(0.2, 0.5)
+
+
+# Relays and gathered leaders.
+def relays() -> list[Server]:
+    listed = []
+
+    def look() -> bool:
+        listed[:] = status().get("topology", {}).get("relays", [])
+        return len(listed) > 1
+
+    assert wait(look, 20), "this fault needs a --topology with two relays or more"
+    return [s for s in rng.sample(servers, len(servers)) if s.address in listed]
+
+
+def at_a_relay(fault: Callable, fails_no_call: bool = False) -> Callable:
+    def aimed(*trio: Server) -> None:
+        relay, began = relays()[0], now()
+        say("   the relay is", relay)
+        fault(relay, *but(relay, among=trio)[:2])
+        if fails_no_call:
+            note("@relay down", relay.name, began)
+
+    return aimed
+
+
+relay_killed = at_a_relay(kill, fails_no_call=True)
+relay_power = at_a_relay(power, fails_no_call=True)
+relay_paused = at_a_relay(pause, fails_no_call=True)
+relay_stutters = at_a_relay(stutter, fails_no_call=True)
+relay_isolated = at_a_relay(isolate)
+relay_cut_from_homes = at_a_relay(cut_from_peers)
+relay_mute = at_a_relay(mute)
+relay_lossy = at_a_relay(lossy)
+
+
+def relay_hangs(*_: Server) -> None:
+    """For longer than any call's timeout. It then passes on what it was sent before."""
+    relay, began = relays()[0], now()
+    relay.send(signal.SIGSTOP)
+    sleep(11)
+    relay.send(signal.SIGCONT)
+    note("@relay down", relay.name, began - 100_000)
+
+
+def relays_pause_in_turn(*_: Server) -> None:
+    """Too briefly to be replaced, so that writes and their repeats overtake each other."""
+    for relay in relays() * 20:
+        relay.send(signal.SIGSTOP)
+        hold(0.02, 0.15)
+        relay.send(signal.SIGCONT)
+        hold(0, 0.05)
+
+
+def relays_on(*_: Server) -> None:
+    assert set_topology("--relays 2 --gap-ms 2 --leaders gathered")
+    sleep(3)
+
+
+@tests("B8")
+def busiest_leader_fails(*trio: Server) -> None:
+    leaders = [g["leader"] for g in status().get("groups", [])]
+    a = max(servers, key=lambda s: leaders.count(s.address))
+    say("  ", a, f"leads {leaders.count(a.address)} of {len(leaders)} groups")
+    rng.choice([kill, power, pause, cut_from_peers])(a, *but(a, among=trio)[:2])
 
 
 # These take some group's majority away while they last.
@@ -1122,6 +1218,15 @@ def upgrade_back(a, b, c):
 
 
 @tests("O4")
+def upgrade_held(*_: Server) -> None:
+    """All servers are new, but the first keeps the way back open."""
+    level = max(g["feature_level"] for g in status()["groups"])
+    roll(servers[:1], NEW, "--feature-level", level)
+    roll([s for s in servers if s.program != NEW], NEW)
+    sleep(6)
+
+
+@tests("O4")
 def upgrade_rest(a, b, c):
     roll([s for s in servers if s.program != NEW], NEW)
     Run.program = NEW
@@ -1129,7 +1234,7 @@ def upgrade_rest(a, b, c):
         "O4",
         wait(
             lambda: all(
-                g["feature_level"] >= 4 for g in status().get("groups", [{"feature_level": 0}])
+                g["feature_level"] >= 5 for g in status().get("groups", [{"feature_level": 0}])
             ),
             60,
         ),
@@ -1272,5 +1377,10 @@ SETS = {
     "demotions": "dead_then_restart dead_then_wipe dead_then_roll_back dead_then_pause",
     "limits": "second_within_5s blackout_loses_one voter_lost hang_then_restart",
     "lasting": "dead long_pause long_disk_hang long_disk_full long_mute long_deaf long_one_link long_mtu long_lossy long_slow_disk long_slow_server long_stutter one_link_during_move",
-    "upgrade": "upgrade_half kill power upgrade_back wipe isolate upgrade_rest kill_quick power_all",
+    "relayed": """relay_killed relay_power relay_paused relay_stutters relay_hangs relay_isolated relay_cut_from_homes relay_mute relay_lossy
+        relays_pause_in_turn relays_pause_in_turn late_answers busiest_leader_fails busiest_leader_fails busiest_leader_fails rolling_restart""",
+    "witnessed": """deposed_in_sleep deposed_in_sleep cut_clients_from_witnesses cut_from_peers cut_from_peers late_answers late_answers flap stutter bridge halves
+        isolate lag_then_wipe lag_then_roll_back rolling_restart""",
+    "upgrade": """upgrade_half kill power upgrade_back wipe isolate upgrade_held upgrade_back upgrade_rest kill_quick power_all
+        relays_on relay_killed""",
 }

@@ -6,6 +6,7 @@ from cluster import *
 
 counters, watching = collections.Counter(), True
 COUNTED = "relayed mirrored_reads mirrored_changes checks moves stale_routes shipped_on replicas_set_aside".split()
+COUNTED += ["unlogged_writes", "witnessed_batches"]
 
 
 def give_up(*_):
@@ -31,7 +32,7 @@ def watch_processes():
 
 def watch_status():
     """Records what it says, for the checker, and sums the servers' counters over their restarts."""
-    last, demoted = {}, set()
+    last, demoted, topology = {}, set(), None
     while watching:
         began, report = now(), status()
         note(
@@ -53,6 +54,9 @@ def watch_status():
         silent = {text.split()[0] for text in report.get("notes", []) if "has no vote" in text}
         counters["demotions of a server"] += len(silent - demoted)
         demoted = silent
+        if "topology" in report:
+            counters["changes of topology"] += topology not in (None, report["topology"])
+            topology = report["topology"]
         for outage in report.get("outages", []):
             counters["outages reported: " + outage["cause"]] += 1
         sleep(0.4)
@@ -81,6 +85,17 @@ def watch_tree():
         sleep(1.5)
 
 
+def reshape() -> None:
+    dice = random.Random(A.seed)
+    while watching and A.reshape:
+        relays, gap = dice.choice([0, 0, 1, 2, 3, A.servers]), dice.choice([0, 0, 1, 5, 20])
+        leaders = dice.choice(["gathered", "spread"])
+        fixed = f"--relays {relays} --gap-ms {gap} --leaders {leaders}"
+        flags, began = fixed if dice.random() < 0.9 else "--auto", now()
+        note("@topology", flags, began, accepted=set_topology(flags))
+        sleep(dice.uniform(0.2, 3))
+
+
 def set_up():
     say("seed", A.seed, sys.argv[2:])
     note(
@@ -98,9 +113,7 @@ def set_up():
         result = rt(*command, timeout=30)
         assert result.returncode == 0, result
     wait(is_healthy, 30)
-    if A.relays:
-        result = rt("topology", "--relays", str(A.relays), timeout=30)
-        assert result.returncode == 0, result
+    assert not A.topology or set_topology(A.topology)
     sleep(3)
     for s in servers:
         s.save_running()
@@ -206,6 +219,9 @@ def finish():
         if turn == 1:
             faults.power_all(*servers[:3])
             expect("O5", wait(is_healthy, 120), "healthy after the last power cut")
+    if A.topology and not A.reshape:
+        fixed = status()["topology"]["fixed"]
+        expect("O13", len(fixed) == A.topology.count("--"), f"still fixed at the end: {fixed}")
     sites[0].spawn("clients.out", sys.executable, HERE + "/shop.py", "final", 0).wait()
     restore_elsewhere()
     for s in servers:
@@ -254,12 +270,15 @@ def sum_up():
     json.dump(counters, open("counters.json", "w"))
     if counters["adaptive clients' ships"] and counters["adaptive clients' mirrored_reads"]:
         claim("B9", True, "adaptive clients shipped, and read mirrors")
+    for promise, counter in ("G64", "witnessed_batches"), ("G65", "unlogged_writes"):
+        if counters["servers' " + counter]:
+            claim(promise, True, "the servers counted " + counter)
 
 
 threading.excepthook = give_up
 try:
     set_up()
-    for job in watch_processes, watch_status, watch_tree:
+    for job in watch_processes, watch_status, watch_tree, reshape:
         threading.Thread(target=job, daemon=True).start()
     kinds = [kind for word in A.faults.split(",") for kind in faults.SETS.get(word, word).split()]
     shuffles = any(word in faults.SETS and word != "upgrade" for word in A.faults.split(","))

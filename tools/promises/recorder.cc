@@ -198,10 +198,13 @@ int64_t life_of(RequestId& id, int64_t left = -1) {
   return date - horizon;
 }
 
+// Clients then fight over a few registers and holds. Only a write with no ID may lose unlogged.
+const bool kRivals = getenv("RIVALS") != nullptr;
+
 void write(Call c, bool needs_id) {
   if (!writing.insert(c.key).second) return;  // Bounds the search for an order.
   c.id = fresh_id();
-  if (needs_id || percent(40)) {
+  if (needs_id || percent(kRivals ? 10 : 40)) {
     c.flags += 'i';
     RequestId id = RequestId::generate();
     life_of(id, 600'000);  // This machine's clock may be wrong.
@@ -264,6 +267,7 @@ void step(int64_t time) {
             phase = time % kPeriod * 3 / kPeriod;
   const double dice = below(10000) / 100.0;
   if (client != nullptr && percent(0.1)) return load(hot);
+  if (kRivals && percent(30)) return change((hot + 100 + below(32)) | 2);
   if (percent(3)) {  // Everywhere.
     const int i = below(kKeys);
     return dice < 60   ? send({"get", key_at(i)})
