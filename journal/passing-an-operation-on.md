@@ -32,7 +32,7 @@ In nanoseconds for an operation. A home's figure includes the tree and the log.
 | Our own encoder | 217 | 338 | 321 | 750 | Removed |
 | And the library linked statically | 224 | 336 | 323 | 746 | Dropped; only a flag |
 
-The four changes of the second row were timed only together. By the profile, of the 350 ns about 140 were the replies, 110 the reader, 60 the decoder and 30 the peer.
+The four changes of the second row were timed only together. The profile taken before them suggests this order: the replies, about two fifths of the gain; then the reader, the decoder and the peer.
 
 A real relay had 10 clients, 6 other servers, TLS and a gap of 5 ms, at 300,000 a second under `route`. These are `perf`'s samples, as nanoseconds for an operation, in two runs each.
 The machine was as crowded, so the same logic takes twice as long as above.
