@@ -122,6 +122,7 @@ bool ProvisionalAnswers::send_to_be_witnessed(Batch& batch, const raft::Witnesse
   message.set_flush(batch.flush);
   message.set_needed(witnesses.needed);
   message.mutable_replies()->swap(batch.replies);
+  counters_.witnessed_batches++;
   return true;
 }
 

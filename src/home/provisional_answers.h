@@ -22,6 +22,7 @@
 #include <string>
 #include <vector>
 
+#include "home/counters.h"
 #include "home/expirer.h"
 #include "home/leadership.h"
 
@@ -44,11 +45,13 @@ class ProvisionalMemory {
 class ProvisionalAnswers {
  public:
   ProvisionalAnswers(const Settings& settings, Leadership& leadership, const Expirer& expirer,
-                     net::Transport& transport, std::shared_ptr<ProvisionalMemory> memory)
+                     net::Transport& transport, Counters& counters,
+                     std::shared_ptr<ProvisionalMemory> memory)
       : settings_(settings),
         leadership_(leadership),
         expirer_(expirer),
         transport_(transport),
+        counters_(counters),
         memory_(std::move(memory)) {}
   ProvisionalAnswers(const ProvisionalAnswers&) = delete;
   ProvisionalAnswers& operator=(const ProvisionalAnswers&) = delete;
@@ -95,6 +98,7 @@ class ProvisionalAnswers {
   Leadership& leadership_;
   const Expirer& expirer_;
   net::Transport& transport_;
+  Counters& counters_;
   const std::shared_ptr<ProvisionalMemory> memory_;
 
   // This turn's batches. Only the last may be open.

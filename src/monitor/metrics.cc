@@ -25,6 +25,8 @@ constexpr auto kCounters = std::to_array<Renaming>({
     {"lookups", "roamtree_lookups_total", "Lookups answered by this server's homes."},
     {"scans", "roamtree_scans_total", "Pieces of scans answered by this server's homes."},
     {"writes", "roamtree_writes_total", "Writes run by this server's homes."},
+    {"witnessed_batches", "roamtree_witnessed_batches_total",
+     "Batches of replies that a follower was to confirm to their client or relay."},
     {"unlogged_writes", "roamtree_unlogged_writes_total",
      "Writes whose condition failed, and that needed no log entry."},
     {"atomics", "roamtree_atomics_total", "Atomics, adds and touches that its homes logged."},

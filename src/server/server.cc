@@ -257,6 +257,7 @@ std::vector<std::pair<std::string, double>> Server::counters() {
       {"lookups", homes.lookups},
       {"scans", homes.scans},
       {"writes", homes.writes},
+      {"witnessed_batches", homes.witnessed_batches},
       {"unlogged_writes", homes.unlogged_writes},
       {"atomics", homes.atomics},
       {"prepares", homes.prepares},

@@ -41,7 +41,9 @@ class Witness : public testing::Test {
 
   void come_to_rely_on_witnesses() {
     slowest_of_lookups(20);
+    const double before = total_of("witnessed_batches", cluster);
     ASSERT_LE(time_of_a_lookup(), kRoundTrip);
+    ASSERT_EQ(total_of("witnessed_batches", cluster), before + 1);
   }
 
   // The home, which is frozen, wakes to the reader's call, and hears from nobody else for 20 ms.
