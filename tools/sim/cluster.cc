@@ -152,9 +152,10 @@ std::string Cluster::reset_time() {
   return problem_in(administer(&admin::Admin::reset_time));
 }
 
-std::string Cluster::fix_relays(uint32_t count) {
+std::string Cluster::fix_relays(uint32_t count, std::optional<Duration> gap) {
   pb::TopologySetting setting;
   setting.set_relays(count);
+  if (gap) setting.set_gap_us(*gap / 1us);
   setting.set_gather_leaders(false);
   return problem_in(administer([=](auto& admin, auto done) { admin.set_topology(setting, done); }));
 }

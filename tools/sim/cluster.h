@@ -91,7 +91,7 @@ class Cluster {
   admin::AdminResult rescue(const admin::RescueRequest& request);
   [[nodiscard]] std::string reset_time();
   // Has the planner name this many relays, and leave the leaders where they are.
-  [[nodiscard]] std::string fix_relays(uint32_t count);
+  [[nodiscard]] std::string fix_relays(uint32_t count, std::optional<Duration> gap = {});
   admin::ClusterStatus status();
   // Until every group has a leader and three healthy replicas, and no outage has another cause
   // than those excused.
