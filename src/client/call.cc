@@ -7,7 +7,6 @@
 #include "base/bound.h"
 #include "base/keys.h"
 #include "base/serialize.h"
-#include "base/work.h"
 #include "client/result_call.h"
 #include "client/row_unpacker.h"
 #include "tree/rows.h"
@@ -174,7 +173,6 @@ class ScanCall final : public Call {
   Next append(const pb::Chunk& chunk) {
     const size_t before = rows_.size();
     RowUnpacker::append(chunk.rows(), limit_ != 0 ? limit_ - before : tree::kAllRows, rows_);
-    note_work(Work::kRowDelivered, rows_.size() - before);
     if (limit_ != 0 && rows_.size() == limit_) return Next::kFinish;
     cursor_ = reverse_ ? chunk.low() : chunk.high();
     if (cursor_ == bound_) return Next::kFinish;

@@ -4,7 +4,6 @@
 #include <xxhash.h>
 #include <algorithm>
 #include "base/probes.h"
-#include "base/work.h"
 #include "walk/distance.h"
 #include "walk/operation.h"
 
@@ -43,7 +42,6 @@ void Engine::draw_names() {
 }
 
 void Engine::start(std::unique_ptr<Call> call, Timeout timeout) {
-  note_work(Work::kCall);
   PendingCall& pending = pending_calls_.add(std::move(call));
   pending.timeout = std::min<Duration>(timeout.value_or(settings_.options.timeout), 24h * 365);
   pending.started_at = clock_.now();

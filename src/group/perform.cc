@@ -1,7 +1,6 @@
 #include "group/perform.h"
 
 #include "base/probes.h"
-#include "base/work.h"
 #include "group/load.h"
 #include "tree/rows.h"
 
@@ -61,7 +60,6 @@ bool perform(const LoggedWrite& write, uint64_t now_ms, FeatureLevel level, tree
   }
 
   if (!result.done() && !has_expired) return true;
-  note_work(Work::kLeafChange);
   if (result.done() && write.kind != pb::Write::DELETE) {
     change.adds = {write.key, write.value, expiry_of(write, now_ms)};
     edit.note({ChangeKind::kPut, *change.adds});

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/work.h"
-
 namespace roamtree::group {
 
 void RowEdits::clear() {
@@ -16,7 +14,6 @@ bool RowEdits::stage(tree::Edit& edit, FeatureLevel level) {
   for (const auto& [owned, range, now_ms] : erasures_) {
     if (!edit.erase_range(copy_of(*owned), range, now_ms)) return false;
   }
-  note_work(Work::kLeafChange, changes_.size());
   for (const Change& change : changes_) edit.note(change.of_row);
   const bool may_be_in_place =
       erasures_.empty() && (changes_.size() == 1 || level >= kStepsInPlace);

@@ -6,7 +6,6 @@
 #include "base/probes.h"
 #include "base/serialize.h"
 #include "base/uuid.h"
-#include "base/work.h"
 #include "group/perform.h"
 #include "group/unfinished_restores.h"
 #include "tree/rows.h"
@@ -32,7 +31,6 @@ uint64_t last_end_in(std::string_view packed) {
 }  // namespace
 
 bool WriteApplier::apply(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result) {
-  note_work(Work::kApplication);
   untouched_slices_.note_write(write, time_.now_ms());
   OwnedBranch* owned = owned_branches_.find(Position{write.key});
   if (owned == nullptr || owned->sealed_for) {

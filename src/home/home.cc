@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/probes.h"
-#include "base/work.h"
 #include "home/eras.h"
 #include "walk/operation.h"
 #include "walk/travel.h"
@@ -72,7 +71,6 @@ bool Home::answer_on_arrival(pb::Continuation& read, const Arrival& arrival) {
   if (replies == nullptr) return false;
   const flow::Timing timing(transport_.meter(), work_of(read),
                             std::max(read.check().items_size(), 1));
-  note_work(read.has_check() ? Work::kCheckAtHome : Work::kAtHome);
   responder_.divert_next_answer(replies);
   // The answer to a check may vouch for any of the group's holds.
   const uint64_t expiry_ms =
@@ -110,7 +108,6 @@ void Home::serve_timed(pb::Continuation& continuation) {
 }
 
 void Home::serve(pb::Continuation& continuation) {
-  note_work(continuation.has_check() ? Work::kCheckAtHome : Work::kAtHome);
   if (!continuation.has_check() && mover_.is_held(walk::position_of(continuation))) {
     held_due_ = std::min(held_due_, held_.add(continuation));
   } else if (!run(continuation)) {

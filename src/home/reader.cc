@@ -2,7 +2,6 @@
 
 #include "base/bound.h"
 #include "base/probes.h"
-#include "base/work.h"
 #include "group/top.h"
 #include "home/atomic/pin_gate.h"
 #include "tree/inspect.h"
@@ -136,7 +135,6 @@ bool Reader::count(pb::Continuation& continuation, const group::OwnedBranch& own
   const tree::Node* leaf = if_readable(continuation, descend(continuation, owned));
   bool is_due = false;
   for (; leaf != nullptr && !is_due; leaf = is_due ? leaf : next_leaf(continuation, owned, *leaf)) {
-    note_work(Work::kLeafRead);
     count.set_rows(count.rows() + leaf->count_below(count.bound()) -
                    leaf->lower_bound(continuation.key()));
     count.set_leaves(count.leaves() + 1);

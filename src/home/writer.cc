@@ -4,7 +4,6 @@
 
 #include "base/probes.h"
 #include "base/uuid.h"
-#include "base/work.h"
 #include "walk/operation.h"
 #include "walk/steps.h"
 #include "walk/travel.h"
@@ -225,7 +224,6 @@ bool Writer::may_conflict(const pb::Continuation& continuation) const {
 
 void Writer::log(pb::Continuation& continuation, const tree::Node* leaf, uint64_t ttl_from_ms,
                  std::string_view coordination, Instant now) {
-  note_work(Work::kProposal);
   auto write = group::LoggedWrite::of(continuation.key(), continuation.write(), ttl_from_ms);
   write.coordination = coordination;
   if (leaf != nullptr) write.leaf_hint = leaf->id();

@@ -5,7 +5,6 @@
 #include "base/bound.h"
 #include "base/check.h"
 #include "base/serialize.h"
-#include "base/work.h"
 #include "net/fields.h"
 
 namespace roamtree::net {
@@ -78,7 +77,6 @@ void Transport::post(PeerId peer, flow::Urgency urgency, const pb::Continuation&
   recipient.continuations++;
   // Anything else may be passed on, and answered by another server.
   recipient.asks |= continuation.relayed() || (address_.empty() && continuation.group() != 0);
-  note_work(continuation.has_check() ? Work::kCheckMessage : Work::kContinuationOut);
   continuation.SerializeWithCachedSizesToArray(
       add_field(recipient, pb::Packet::kContinuationsFieldNumber, continuation.ByteSizeLong()));
 }
@@ -97,7 +95,6 @@ pb::Reply& Transport::reply_into(std::string& replies) {
 
 void Transport::finish_reply() {
   if (reply_for_ == nullptr && diverted_to_ == nullptr) return;
-  note_work(reply_.updates().empty() ? Work::kReplyOut : Work::kCheckMessage);
   if (diverted_to_ != nullptr) {
     reply_.SerializeWithCachedSizesToArray(
         append_field(*diverted_to_, pb::Packet::kRepliesFieldNumber, reply_.ByteSizeLong()));
@@ -111,7 +108,6 @@ void Transport::finish_reply() {
 
 void Transport::pass_reply(PeerId peer, flow::Urgency urgency, const EncodedReply& reply) {
   finish_reply();
-  note_work(reply.has(pb::Reply::kUpdatesFieldNumber) ? Work::kCheckMessage : Work::kReplyOut);
   Peer& recipient = schedule(peer, urgency);
   uint8_t* room = room_for_answer(recipient, pb::Packet::kRepliesFieldNumber, reply.size());
   if (room != nullptr) reply.write(room);

@@ -4,7 +4,6 @@
 #include <functional>
 
 #include "base/probes.h"
-#include "base/work.h"
 #include "home/maintenance.h"
 #include "store/bytes.h"
 #include "walk/continuation.h"
@@ -151,7 +150,6 @@ void Server::receive_control(LinkId from, const pb::Packet& packet) {
 }
 
 void Server::admit(PeerId sender, pb::Continuation& continuation, bool backlogged) {
-  note_work(continuation.has_check() ? Work::kCheckMessage : Work::kContinuationIn);
   walk::Walker& walker = homes_.walker();
   continuation.add_path(raw(sender));
   // Admission comes first, because even to check a load takes long.

@@ -7,7 +7,6 @@
 #include <new>
 
 #include "base/check.h"
-#include "base/work.h"
 #include "tree/search.h"
 
 namespace roamtree::tree {
@@ -120,7 +119,6 @@ NodeRef Node::parse(std::string_view bytes, std::string_view* why) {
   if (bytes.size() < kHeaderBytes + kChecksumBytes) return refuse("it is too short");
   if (bytes.size() > kMaxNodeBytes) return refuse("it is too long");
 
-  note_work(Work::kNodeParse);
   Node* node = allocate(bytes.size());
   NodeRef parsed(node);
   put_bytes(node->data(), bytes);

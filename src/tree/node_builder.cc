@@ -1,7 +1,5 @@
 #include "tree/node_builder.h"
 
-#include "base/work.h"
-
 namespace roamtree::tree {
 namespace {
 
@@ -48,7 +46,6 @@ size_t NodeBuilder::size(const Frame& frame, const Draft& draft, size_t begin, s
 }
 
 NodeRef NodeBuilder::build(const Frame& frame, const Draft& draft, size_t begin, size_t end) {
-  note_work(Work::kNodeBuild);
   const std::string_view prefix = common_prefix(draft, begin, end);
   Node* node = Node::allocate(size(frame, draft, begin, end));
   char* const header = node->data();
@@ -113,7 +110,6 @@ void NodeBuilder::splice(NodeRef& reference, const Splice& change, uint64_t vers
 }
 
 NodeRef NodeBuilder::without(const Node& leaf, std::span<const uint16_t> erased, uint64_t version) {
-  note_work(Work::kLeafChange, erased.size());
   size_t size = leaf.size();
   for (const size_t index : erased) size -= leaf.entry_bytes(index, index + 1);
   Node* node = Node::allocate(size);

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/probes.h"
-#include "base/work.h"
 #include "proto/atomic.pb.h"
 #include "tree/rows.h"
 #include "walk/operation.h"
@@ -172,7 +171,6 @@ void trace(pb::Continuation& continuation, PeerId process, pb::Step::Move move, 
 }
 
 void answer_lookup(const std::optional<tree::Row>& row, pb::Reply& reply) {
-  note_work(Work::kLeafRead);
   if (row) {
     reply.mutable_value()->assign(row->value);
     reply.set_expiry_ms(row->expiry);
@@ -211,8 +209,6 @@ bool ChunkWriter::cross(const tree::Node& leaf, std::optional<size_t> cursor_ind
     rows_.add_leaf(leaf, begin, edge, tree::Direction::kForwards, limit);
   }
   const size_t taken = rows_.count() - rows_before;
-  note_work(Work::kLeafRead);
-  note_work(Work::kRowRead, taken);
 
   std::string& reached = *(reverse ? chunk_.mutable_low() : chunk_.mutable_high());
   if (taken == limit) {

@@ -5,7 +5,6 @@
 
 #include "base/bound.h"
 #include "base/probes.h"
-#include "base/work.h"
 #include "tree/in_place.h"
 #include "tree/node_builder.h"
 
@@ -64,7 +63,6 @@ size_t Mirror::take_changes(const pb::Update& update) {
     replay(*change);
   }
   if (!changes.empty()) clear();
-  note_work(Work::kChangeReplayed, count);
   return count;
 }
 

@@ -1,7 +1,6 @@
 #include "walk/walker.h"
 
 #include "base/probes.h"
-#include "base/work.h"
 #include "walk/distance.h"
 #include "walk/operation.h"
 
@@ -344,12 +343,10 @@ bool Walker::try_to_pass_back(net::EncodedReply& reply) {
       reply.has(pb::Reply::kRouteFieldNumber) || reply.has(pb::Reply::kLeaderFieldNumber) ||
       reply.has(pb::Reply::kOfferFieldNumber) || reply.has(pb::Reply::kUpdatesFieldNumber);
   if (teaches || !shipper_.pass_back(reply)) return false;
-  note_work(Work::kReplyIn);
   return true;
 }
 
 void Walker::receive(pb::Reply& reply) {
-  note_work(reply.updates().empty() ? Work::kReplyIn : Work::kCheckMessage);
   if (reply.has_offer()) mirror_reader_.take_offer(reply);
   if (!reply.path().empty()) {
     take_corrections(reply);

@@ -112,8 +112,7 @@ void SimulatedServer::set_disk_behaviour(const store::DiskBehaviour& behaviour) 
 }
 
 Instant SimulatedServer::turn() {
-  // A host that has costs does this when a real loop would.
-  if (!host_.has_costs() && random_.chance(0.5)) head_start();
+  if (random_.chance(0.5)) head_start();
   const Instant due = server_->turn();
   if (after_turn) after_turn(*this);
   if (server_->fatal_error()) {

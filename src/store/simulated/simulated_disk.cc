@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "base/work.h"
 #include "store/simulated/device.h"
 #include "store/simulated/simulated_quarantine.h"
 #include "store/simulated/simulated_store.h"
@@ -53,7 +52,6 @@ class SimulatedLogFiles final : public LogFiles {
   void write(FileId file, uint64_t offset, std::string bytes, bool sync,
              Done<Status> done) override {
     RT_CHECK(offset % kBlockBytes == 0 && bytes.size() % kBlockBytes == 0);
-    if (sync) note_work(Work::kSync);
     if (device_.behaviour.on_log_write) device_.behaviour.on_log_write();
     device_.run([=, this, bytes = std::move(bytes), done = std::move(done)]() mutable -> Task {
       const bool grows = offset + bytes.size() > files_[file].durable.size();

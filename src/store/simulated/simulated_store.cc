@@ -5,7 +5,6 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
-#include "base/work.h"
 #include "store/copy_stream.h"
 
 namespace roamtree::store {
@@ -241,7 +240,6 @@ class Store final : public NodeStore {
         checkpoint(std::move(changes), std::move(done));
       }));
     }
-    note_work(Work::kNodeStored, changes.written.size());
     device_.run_in_order(
         raw(group_), [&device = device_, group = group_, changes = std::move(changes),
                       done = lifetime_.guard(std::move(done))]() mutable {

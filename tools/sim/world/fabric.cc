@@ -88,7 +88,7 @@ void Fabric::retry_later(LinkId link, void (Fabric::*attempt)(LinkId)) {
                    [this, link, attempt] { (this->*attempt)(link); });
 }
 
-void Fabric::send(LinkId link, std::string packet, const Postmark& postmark) {
+void Fabric::send(LinkId link, std::string packet) {
   RT_CHECK(packet.size() <= kMaxPacketBytes);
   End* end = find(link);
   if (end == nullptr) return;
@@ -99,7 +99,7 @@ void Fabric::send(LinkId link, std::string packet, const Postmark& postmark) {
                   scheduler_.trace_hash());
   }
   end->waiting_bytes += packet.size();
-  end->waiting.push_back({std::move(packet), postmark});
+  end->waiting.push_back(std::move(packet));
   if (end->far_end != kNoLink && end->waiting.size() == 1) {
     end->waiting_since = end->host->clock().busy_until();
     send_waiting(link);
@@ -117,8 +117,8 @@ void Fabric::send_waiting(LinkId link) {
   }
   if (!open && conditions_.cuts_hold_packets) return retry_later(link, &Fabric::send_waiting);
   for (; !end->waiting.empty(); end->waiting.pop_front()) {
-    Outgoing& packet = end->waiting.front();
-    const size_t bytes = packet.bytes.size();
+    std::string& packet = end->waiting.front();
+    const size_t bytes = packet.size();
     const bool leaves = open && !end->failed;
     if (leaves && !fits(*end, bytes)) return retry_later(link, &Fabric::send_waiting);
     end->waiting_bytes -= bytes;
@@ -132,28 +132,25 @@ bool Fabric::fits(const End& end, size_t bytes) const {
   });
 }
 
-void Fabric::transmit(LinkId link, End& end, Outgoing packet) {
+void Fabric::transmit(LinkId link, End& end, std::string packet) {
   if (strikes(conditions_.reset, "link reset")) return fail(link);
-  const std::chrono::duration<double> on_wire(static_cast<double>(packet.bytes.size()) /
+  const std::chrono::duration<double> on_wire(static_cast<double>(packet.size()) /
                                               conditions_.bytes_per_s);
-  const Instant leaves_at = std::max(
-      scheduler_.now(), packet.postmark.leaves_at.value_or(end.host->clock().busy_until()));
+  const Instant leaves_at = std::max(scheduler_.now(), end.host->clock().busy_until());
   end.wire_free_at = std::max(end.wire_free_at, leaves_at) + std::chrono::ceil<Duration>(on_wire);
   if (strikes(conditions_.loss, "packet lost")) return;
 
   const auto lag = lags_.find({end.host, end.remote});
   const Duration delay = draw_delay() + (lag == lags_.end() ? 0s : lag->second);
-  end.last_arrival =
-      std::max(end.last_arrival, pass_narrow_lines(end, packet.bytes.size()) + delay);
+  end.last_arrival = std::max(end.last_arrival, pass_narrow_lines(end, packet.size()) + delay);
   const auto launch = [&](Parcel parcel, bool late) {
     const Duration lateness = late ? random_.between(0s, conditions_.most_lateness) : 0s;
-    const Instant arrives_at = parcel.arrives_at = end.last_arrival + lateness;
-    if (end.remote->looks_ahead()) return arrive(link, std::move(parcel));
+    const Instant arrives_at = end.last_arrival + lateness;
     scheduler_.at(arrives_at, [this, link, parcel = std::move(parcel)]() mutable {
       arrive(link, std::move(parcel));
     });
   };
-  Parcel parcel{end.host, end.remote, end.far_end, std::move(packet.bytes), packet.postmark};
+  Parcel parcel{end.host, end.remote, end.far_end, std::move(packet)};
   if (strikes(conditions_.duplication, "packet duplicated")) launch(parcel, true);
   launch(std::move(parcel), strikes(conditions_.reordering, "packet reordered"));
 }

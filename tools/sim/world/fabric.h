@@ -90,11 +90,6 @@ class Fabric {
  private:
   friend class Host;
 
-  struct Outgoing {
-    std::string bytes;
-    Postmark postmark;
-  };
-
   // One side of a link.
   struct End {
     Host* host;
@@ -103,7 +98,7 @@ class Fabric {
     // kNoLink until connected.
     LinkId far_end = kNoLink;
     // Not connected yet, or behind a cut.
-    std::list<Outgoing> waiting;
+    std::list<std::string> waiting;
     size_t waiting_bytes = 0;
     Instant waiting_since{};
     Instant wire_free_at{};
@@ -124,7 +119,7 @@ class Fabric {
   };
 
   LinkId dial(Host& host, const std::string& address);
-  void send(LinkId link, std::string packet, const Postmark& postmark);
+  void send(LinkId link, std::string packet);
   // Until its process closes it, or has heard that it failed.
   bool is_open(LinkId link) const { return end_of(link) != nullptr; }
   size_t backlog(LinkId link) const;
@@ -146,7 +141,7 @@ class Fabric {
   void try_to_connect(LinkId link);
   void retry_later(LinkId link, void (Fabric::*attempt)(LinkId));
   void send_waiting(LinkId link);
-  void transmit(LinkId link, End& end, Outgoing packet);
+  void transmit(LinkId link, End& end, std::string packet);
   Instant pass_narrow_lines(End& end, size_t bytes);
   void arrive(LinkId sent_on, Parcel parcel);
   void tell_far_end(const End& end);

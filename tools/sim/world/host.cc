@@ -47,7 +47,7 @@ void Host::stop() {
   paused_ = false;
   clock_.set_stopped(false);
   next_turn_ = wanted_at_ = kNever;
-  forget_process();
+  inbox_.clear();
 }
 
 void Host::freeze() {
@@ -111,10 +111,6 @@ void Host::hand_over(const Parcel& parcel) {
   if (fabric_.is_open(parcel.link)) process_->receive(parcel.link, parcel.bytes);
 }
 
-void Host::transmit(LinkId link, std::string packet, const Postmark& postmark) {
-  fabric_.send(link, std::move(packet), postmark);
-}
-
 LoopTimes Host::loop_times() const {
   LoopTimes times = times_;
   times.busy += clock_.spent();
@@ -122,7 +118,7 @@ LoopTimes Host::loop_times() const {
 }
 
 LinkId Host::dial(const std::string& address) { return fabric_.dial(*this, address); }
-void Host::send(LinkId link, std::string_view packet) { transmit(link, std::string(packet), {}); }
+void Host::send(LinkId link, std::string_view packet) { fabric_.send(link, std::string(packet)); }
 size_t Host::backlog(LinkId link) const { return fabric_.backlog(link); }
 Duration Host::time_since_transfer(LinkId link) const { return fabric_.time_since_transfer(link); }
 size_t Host::arriving_bytes(LinkId link) const { return fabric_.arriving_bytes(link); }

@@ -20,16 +20,6 @@ namespace roamtree::sim {
 class Fabric;
 class Host;
 
-// What a sender that has costs notes on a packet.
-struct Postmark {
-  // When the packet leaves its machine. By default, when it is sent.
-  std::optional<Instant> leaves_at;
-  // How many real packets it stands for, and how many bytes and replication messages they hold.
-  float packets = 1;
-  float bytes = 0;
-  float replication_messages = 0;
-};
-
 // A packet on its way.
 struct Parcel {
   const Host* from;
@@ -37,8 +27,6 @@ struct Parcel {
   // The receiver's name for the link.
   LinkId link;
   std::string bytes;
-  Postmark postmark;
-  Instant arrives_at;
 };
 
 class Host : public Network {
@@ -78,8 +66,6 @@ class Host : public Network {
   // For tasks that hand something to the process.
   Process& process() { return *process_; }
 
-  virtual bool has_costs() const { return false; }
-
   LinkId dial(const std::string& address) override;
   void send(LinkId link, std::string_view packet) override;
   size_t backlog(LinkId link) const override;
@@ -93,19 +79,12 @@ class Host : public Network {
 
   // Runs the process, and returns when to do so again if nothing arrives, in true time.
   virtual Instant run();
-  // Forgets all that was on its way to the process.
-  virtual void forget_process() { inbox_.clear(); }
-  // Whether `accept` wants each packet as soon as it is sent, rather than when it arrives.
-  virtual bool looks_ahead() const { return false; }
   virtual void accept(Parcel parcel);
 
   // Has `run` called at this time, unless it will be called sooner.
   void wake_at(Instant when);
-  void sleep_until(Instant when) { earliest_turn_ = when; }
   // Does nothing if the process has closed the link.
   void hand_over(const Parcel& parcel);
-  void transmit(LinkId link, std::string packet, const Postmark& postmark);
-  Instant true_time() const { return scheduler_.now(); }
 
  private:
   void stop();
