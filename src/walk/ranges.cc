@@ -148,9 +148,15 @@ Range* Ranges::find_or_add(const pb::Offer& offer) {
   return range;
 }
 
+// Any busy home is saturated for a moment now and then, and mirrors made for that would only burden
+// it with their leaves. So the first leaf is bought at the lowest price of late.
 void Ranges::set_prices(Range& range, const pb::Prices& quoted) {
   range.quoted = quoted;
-  range.prices = total_prices(meter_.signal(), quoted, range.wait, settings_.cost_factor);
+  range.least_quote = std::min(range.least_quote, quoted.read());
+  if (range.mirror.leaf_count() == 0) {
+    range.quoted.set_read(std::min(range.least_quote, range.earlier_least_quote));
+  }
+  range.prices = total_prices(meter_.signal(), range.quoted, range.wait, settings_.cost_factor);
 }
 
 void Ranges::give_up(Range& range, const Mirror::Leaf& leaf, bool with_the_rest) {
@@ -186,6 +192,7 @@ void Ranges::sweep() {
     if (range.mirror.leaf_count() > 0) least_heat = std::min(least_heat, range.heat);
     range.heat /= 2;
     range.wait /= 2;
+    range.earlier_least_quote = std::exchange(range.least_quote, Range::kNoQuote);
     fade_savings(range);
     range.is_updated_lately = false;
     return false;

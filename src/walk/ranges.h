@@ -11,6 +11,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <limits>
 #include <memory>
 #include <string>
 
@@ -57,11 +58,16 @@ class History {
 };
 
 struct Range {
+  static constexpr float kNoQuote = std::numeric_limits<float>::max();
+
   Mirror mirror;
   GroupId group = kTopGroup;
 
   History history;
   pb::Prices quoted;
+  // The lowest price of a read that was quoted since the last sweep, and in the sweep before.
+  float least_quote = kNoQuote;
+  float earlier_least_quote = kNoQuote;
   Prices prices;
   // How long a read waits for its check to leave. It is halved at each sweep, unless it is renewed.
   Duration wait{};

@@ -117,6 +117,23 @@ TEST_F(LoadBudget, ALoneRelayedLookupWaitsForNoGap) {
   EXPECT_LE(offer(lookup, 5 * kGap).median, 3 * kRoundTrip + kSlack);
 }
 
+TEST_F(LoadBudget, TheLossOfTheBusiestMachineCostsTimeAndNoAnswer) {
+  make_packets_dear();
+  SimulatedServer& home = cluster.home_of("seat");
+  // Its turns are then so long that it marks its replies, and calls queue for their windows.
+  home.host().claim_for_each_turn(10ms);
+  std::vector<Call> calls;
+  for (int seat = 0; seat < 20; seat++) {
+    const std::string key = "seat " + std::to_string(seat);
+    calls.push_back({.kind = Kind::kPut, .key = key, .value = "taken"});
+    ASSERT_TRUE(cluster.clients()[0].put(key, "free").ok());
+    calls.push_back({.kind = Kind::kGet, .key = key});
+  }
+  cluster.world().scheduler.after(kLength / 2, [&] { home.cut_power(); });
+  EXPECT_GT(slowest_of(calls, cluster, kLength), 200ms);
+  EXPECT_EQ(cluster.check_history(), "");
+}
+
 TEST_F(LoadBudget, ReadsThatCannotShareChecksAreShipped) {
   for (int part = 0; part < 3; part++) offer(lookup, 130us);
   EXPECT_EQ(mirrored_reads(), 0);
