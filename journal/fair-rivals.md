@@ -62,7 +62,7 @@ From here on, **shared** is 20 cores of a Xeon whose other 12 ran builds and tes
 | 400 | 6 + 14 | p99 of 67 at 300, and 79 at 450 | 56 and **397** | 0.85 and 0.34 |
 
 The first two are short searches. Relays win them by sparing the clients' cores as well as the servers'. They lose the third, where a relay has half a core.
-[The confirmations](../docs/policies.md#confirmed-for-65-s), on 20 million keys, came to only 249 and 311. The clients' profile was flat, and we do not know why they were so much slower.
+[The confirmations](policies-earlier.md#confirmed-for-65-s), on 20 million keys, came to only 249 and 311. The clients' profile was flat, and we do not know why they were so much slower.
 
 ## `browse`: why not 3 times `route`
 
