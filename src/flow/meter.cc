@@ -15,7 +15,7 @@ constexpr Duration kLongestDelay = 100ms;
 
 // Turns of this length already spread a packet's cost over many operations, so that longer ones
 // only add waiting. Two in a row are a standing queue, where one may be a burst.
-constexpr Duration kLongTurn = 6ms;
+constexpr Duration kLongTurn = 10ms;
 // Delay outside the process may be no queue at all, and is borne until it threatens retries.
 constexpr Duration kBearableOutside = 50ms;
 

@@ -117,8 +117,8 @@ TEST(Meter, CallsOnlyAStandingQueueCongestion) {
   EXPECT_FALSE(is_congested_after(1ms));
   EXPECT_FALSE(is_congested_after(20ms));
   EXPECT_FALSE(is_congested_after(1ms));
-  EXPECT_FALSE(is_congested_after(8ms));
-  EXPECT_TRUE(is_congested_after(8ms));
+  EXPECT_FALSE(is_congested_after(12ms));
+  EXPECT_TRUE(is_congested_after(12ms));
   EXPECT_FALSE(is_congested_after(1ms));
 }
 

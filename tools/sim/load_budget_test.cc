@@ -121,7 +121,7 @@ TEST_F(LoadBudget, TheLossOfTheBusiestMachineCostsTimeAndNoAnswer) {
   make_packets_dear();
   SimulatedServer& home = cluster.home_of("seat");
   // Its turns are then so long that it marks its replies, and calls queue for their windows.
-  home.host().claim_for_each_turn(10ms);
+  home.host().claim_for_each_turn(20ms);
   std::vector<Call> calls;
   for (int seat = 0; seat < 20; seat++) {
     const std::string key = "seat " + std::to_string(seat);
