@@ -3,7 +3,7 @@
 A process asks for a gap between the packets on each of its links: 2 ms × the share of its time that goes on packets × (its [price](signal.md) - 1),
 plus twice the delay that its machine adds. A link keeps the longer of its two ends' gaps, up to 5 ms, and a loop pauses for a third of its own.
 Nothing waits on a quiet link, or when a client has no answer on its way. A peer that falls silent gets ever fewer packets.
-[The rule](../src/flow/batching.h) replaced [four](pacing.md): the loop's bands of busy time, the pace asked of clients, the relays' gap by the size of the cluster, and the pace kept in a crowd.
+**It has given way to [fixed waits](few-waits.md);** commit 44c0591 has it. It had replaced [four](pacing.md): the loop's bands of busy time, the pace asked of clients, the relays' gap by the size of the cluster, and the pace kept in a crowd.
 It halves the packets of a hundred clients, and misses the aim of a median of 10 ms on the fleet.
 
 ## Why this form
@@ -19,7 +19,7 @@ times the price. So no count of peers is needed.
 
 ## Measured
 
-On [the simulated fleets](../docs/simulated-benchmark.md), one run each; lookup / write, in ms. The old control is that of efa073e. The new runs have mirrors and the one plan too, so the
+On [the simulated fleets](simulated-costs.md), one run each; lookup / write, in ms. The old control is that of efa073e. The new runs have mirrors and the one plan too, so the
 comparison is of the whole. The constant is the 2 ms above. Gaps could then be 10 ms, which [a starved machine showed to be too long](relays-by-price.md#where-there-is-no-time-to-be-had).
 
 | | Control | p50 | p99, each second | Packets in, an operation |

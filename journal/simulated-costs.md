@@ -20,7 +20,7 @@ Each idea about load cost a fleet, and was judged by a single run on it.
 |---|---|
 | Charge the CPU time that the code really takes | Needs no prices. But it is not deterministic, and 520 processes that share one cache take several times as long as real ones |
 | Charge only from outside, by what is in each packet | No hooks. But the whole cost would fall before `receive`, and code that times a read or a write to choose between them would see nothing |
-| **Hooks for operations, and the outside for the rest** | Some fifteen calls of `note_work`, each a test of a null pointer in a real process. Only [one file](../tools/simbench/packet_contents.cc) knows the encoding |
+| **Hooks for operations, and the outside for the rest** | Some fifteen calls of `note_work`, each a test of a null pointer in a real process. Only one file knows the encoding |
 
 The real event loop blocks, and a simulated one cannot. Running it on a fiber would have shared all of its code, at the price of a library and of trouble with the sanitizers. Instead its decisions moved to
 [`net::Turns`](../src/net/turns.h), which does no I/O. The simulator repeats only the few lines that wait, and the bound on the time that clients get in a turn.

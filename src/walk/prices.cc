@@ -9,6 +9,8 @@ namespace {
 constexpr Prices kAtHome{.read = 1000, .check = 1000, .leaf = 4000};
 // A holder spends more on a mirrored read than on a shipped one, and has each change to replay.
 constexpr Prices kAtHolder{.read = -500, .check = 2000, .change = 4000, .leaf = 4000};
+// A change is sent in answer to each check that is on its way (checks.h).
+constexpr float kCopiesOfAChange = 4;
 // A millisecond of waiting is worth one read at an idle home.
 constexpr float kPriceOfAMillisecond = 1000;
 
@@ -24,12 +26,12 @@ void quote_as_home(const flow::Signal& own, float change_ns, float spared_reads_
                    pb::Prices& prices) {
   const auto read_s = static_cast<float>(own.cost(flow::Work::kRead) / 1.0s);
   // A mirror saves a home no packets, so the time that those take does not count.
-  const float without_mirrors = weight_at(own.work() + spared_reads_per_s * read_s);
-  prices.set_read(without_mirrors * (own.congested ? kCongestionFactor : 1) * kAtHome.read);
+  const float urgency = own.congested ? kCongestionFactor : 1;
+  prices.set_read(urgency * weight_at(own.work() + spared_reads_per_s * read_s) * kAtHome.read);
 
-  const float weight = weight_at(own.work());
+  const float weight = urgency * weight_at(own.work());
   prices.set_check(weight * kAtHome.check);
-  prices.set_change(weight * change_ns);
+  prices.set_change(weight * kCopiesOfAChange * change_ns);
   prices.set_leaf(weight * kAtHome.leaf);
 }
 

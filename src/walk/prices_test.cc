@@ -29,6 +29,10 @@ TEST(Prices, ARelayMirrorsAnOftenWrittenRangeOnlyForAHomeThatIsDrowning) {
   EXPECT_TRUE(pays({.busy = 1, .congested = true}, kBusyWithPackets, kOftenWritten));
 }
 
+TEST(Prices, OneOfHundredsOfClientsNeverMirrorsSuchARange) {
+  EXPECT_FALSE(pays({.busy = 1, .congested = true}, {}, {.checks = 0.02F, .changes = 25}));
+}
+
 TEST(Prices, AStallOfTheHomeMakesNoMirrorPay) {
   EXPECT_FALSE(pays({.busy = 0.5F, .queue = 50ms, .late = 50ms, .congested = true},
                     kBusyWithPackets, kOftenWritten));
