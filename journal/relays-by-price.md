@@ -1,5 +1,7 @@
 # Relays by price
 
+**Replaced by [a topology that the planner chooses](topology.md).** The code described here is that of 44c0591.
+
 A client goes through a relay when a home's packets are worth a longer [gap](batching.md) than the detour takes, and some other server's time [costs](signal.md) under half as much.
 It tries going direct again after about four seconds. All clients rank the servers alike and fill the first that have time to spare, so the number of relays follows the load.
 They leave a dear relay within a few rounds of 40 ms, and drift back over seconds. Every policy does this.

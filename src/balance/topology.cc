@@ -18,9 +18,9 @@ constexpr Duration kTellingDelay = 2ms;
 
 // Much of a relay's time goes on its links to the homes, which more relays would not share. So they
 // need company only above both of the first shares of their time. They are too many below the last.
-constexpr float kMostBusy = 0.8F;
-constexpr float kMostWork = 0.45F;
-constexpr float kLittleWork = 0.25F;
+constexpr float kMostBusy = 0.85F;
+constexpr float kMostWork = 0.35F;
+constexpr float kLittleWork = 0.2F;
 
 // A machine is slow if its host takes this much of its time, beyond twice the usual share.
 constexpr float kTellingTheft = 0.12F;
@@ -35,11 +35,10 @@ constexpr size_t kServersPerLeader = 3;
 constexpr float kMostLeadersWork = 0.7F;
 constexpr float kLittleLeadersWork = 0.45F;
 
-// The gap is this many times the time that a relay spends on one packet each way on all its links,
-// beyond an allowance for that time. Where packets are dear, they cost as much again outside the
-// process.
-constexpr int kGapPerPacketTime = 4;
-constexpr Duration kFreePacketTime = 500us;
+// The gap keeps the cluster's packets to this share of what it can bear, and a relay's to this
+// share of its time.
+constexpr double kShareOfBearablePackets = 0.8;
+constexpr double kShareOfTimeForPackets = 0.7;
 constexpr Duration kShortestGap = 1ms;
 constexpr Duration kLongestGap = 5ms;
 constexpr Duration kGapStep = 500us;
@@ -76,20 +75,20 @@ bool needs_relays(const pb::Topology& current, Servers servers, Demand demand,
 
 // Each relay costs every home a link, so there are no more than the clients or their work need.
 size_t count_relays(const Chosen& relays, size_t listed, Servers servers, Demand demand,
-                    bool is_settled) {
+                    Stillness stillness) {
   absl::flat_hash_set<std::string_view> machines;
   for (const TopologyServer& server : servers) machines.insert(server.machine);
   const auto root = static_cast<size_t>(std::lround(std::sqrt(demand.clients)));
   const size_t least = std::max<size_t>(std::min(root, machines.size() / 3), 2);
-  const size_t step = (listed + 3) / 4;
   const float work = median_of(relays, &TopologyServer::work);
   size_t wanted = listed;
-  if (is_settled && work > kMostWork && median_of(relays, &TopologyServer::busy) > kMostBusy) {
-    wanted += step;
-  } else if (is_settled && work < kLittleWork && listed > least + least / 8) {
-    wanted -= step;
+  if (stillness >= Stillness::kMeasured && work > kMostWork &&
+      median_of(relays, &TopologyServer::busy) > kMostBusy) {
+    wanted += (listed + 1) / 2;
+  } else if (stillness == Stillness::kSettled && work < kLittleWork && listed > least + least / 8) {
+    wanted -= (listed + 3) / 4;
   }
-  return std::max(std::min(wanted, machines.size() / 2), least);
+  return std::max(std::min(wanted, machines.size() * 2 / 3), least);
 }
 
 // Tells the machines that lose much more time than is usual. Relaying itself makes a machine
@@ -155,11 +154,19 @@ void replace_slow_relays(Chosen& relays, Servers servers, const SlowMachines& is
 }
 
 // In each gap, a relay sends and receives a packet for each of its clients and each gathered home.
-Duration choose_gap(const Chosen& relays, Servers servers, Demand demand) {
-  const auto links = static_cast<double>(
-      size_t{demand.clients / relays.size() + servers.size() / kServersPerLeader});
-  const auto packet_time = 2 * links * median_of(relays, &TopologyServer::packet_cost);
-  const auto gap = kGapPerPacketTime * (packet_time - kFreePacketTime);
+// It can time only the part of their cost that is inside its process, hence the bound on all
+// packets.
+Duration choose_gap(const Chosen& relays, Servers servers, Demand demand,
+                    const TopologySettings& settings) {
+  const size_t links = demand.clients / relays.size() + servers.size() / kServersPerLeader;
+  const double packets = 2 * static_cast<double>(links);
+  const double allowed_per_s = kShareOfBearablePackets *
+                               static_cast<double>(settings.bearable_packets_per_s) /
+                               static_cast<double>(relays.size());
+  const auto gap =
+      packets * std::max<std::chrono::duration<double>>(
+                    1s / allowed_per_s,
+                    median_of(relays, &TopologyServer::packet_cost) / kShareOfTimeForPackets);
   return std::clamp(std::lround(gap / kGapStep) * kGapStep, kShortestGap, kLongestGap);
 }
 
@@ -207,12 +214,13 @@ bool is_short_of_packets(const TopologyServer& server, size_t cluster_size,
 }
 
 pb::Topology choose_topology(const pb::Topology& current, Servers servers, Demand demand,
-                             bool is_settled, const TopologySettings& settings) {
+                             Stillness stillness, const TopologySettings& settings) {
+  const bool is_settled = stillness == Stillness::kSettled;
   const pb::TopologySetting& fixed = current.setting();
   Chosen relays = relays_of(current, servers);
   size_t wanted = fixed.relays();
   if (!fixed.has_relays() && needs_relays(current, servers, demand, settings)) {
-    wanted = count_relays(relays, current.relays_size(), servers, demand, is_settled);
+    wanted = count_relays(relays, current.relays_size(), servers, demand, stillness);
   }
   relays.resize(std::min(relays.size(), wanted));
   const SlowMachines is_slow(relays, servers);
@@ -225,7 +233,7 @@ pb::Topology choose_topology(const pb::Topology& current, Servers servers, Deman
   Duration gap{};
   if (!relays.empty()) {
     gap = 1us * current.gap_us();
-    const Duration best = choose_gap(relays, servers, demand);
+    const Duration best = choose_gap(relays, servers, demand, settings);
     const bool is_far_off = 3 * std::chrono::abs(best - gap) > std::max(best, gap);
     if (gap == 0ns || std::ssize(relays) != current.relays_size() || (is_settled && is_far_off)) {
       gap = best;

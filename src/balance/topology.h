@@ -71,10 +71,19 @@ Demand demand_on(std::span<const TopologyServer> servers);
 bool is_short_of_packets(const TopologyServer& server, size_t cluster_size,
                          const TopologySettings& settings);
 
-// `demand` is the highest of late. Unless `is_settled`, only urgent changes are made: those that
-// the operator has asked for, more relays for more clients, and the replacement of a lost one.
+// How long the topology has stood, and so what may change.
+enum class Stillness : uint8_t {
+  // Only what the operator asks for, more relays for more clients, and a lost one's replacement.
+  kJustChanged,
+  // The servers' figures now describe it, so relays that are short of time get company.
+  kMeasured,
+  // Anything.
+  kSettled,
+};
+
+// `demand` is the highest of late.
 pb::Topology choose_topology(const pb::Topology& current, std::span<const TopologyServer> servers,
-                             Demand demand, bool is_settled, const TopologySettings& settings);
+                             Demand demand, Stillness stillness, const TopologySettings& settings);
 
 // For each relay that has more than its share of the clients, where to send the others.
 std::map<PeerId, std::vector<PeerId>> even_out_clients(const pb::Topology& topology,

@@ -109,8 +109,11 @@ std::optional<pb::Topology> TopologyPlanner::plan(const pb::Directory& directory
     next.set_gather_leaders(true);
     *next.mutable_setting() = *setting;
   }
-  const bool is_settled = knows_demand && now - changed_at_ >= settings.settling_time;
-  next = choose_topology(next, servers, demand, is_settled, settings);
+  Stillness stillness = Stillness::kJustChanged;
+  if (now - changed_at_ >= period * (kPeriodsPerTransfer + kReportsInMean))
+    stillness = Stillness::kMeasured;
+  if (knows_demand && now - changed_at_ >= settings.settling_time) stillness = Stillness::kSettled;
+  next = choose_topology(next, servers, demand, stillness, settings);
   if (serialize(next) != serialize(directory.topology())) {
     RT_REACHED("planner: the topology changed");
     changed_at_ = now;

@@ -122,7 +122,7 @@ TEST_F(TopologyTest, ASurgeGetsRelaysAtOnceOnDistinctMachinesInEveryZoneAndKeeps
   for (const pb::Directory::Group& group : directory.groups()) {
     EXPECT_LE(std::ranges::count_if(members_of(group), [&](PeerId id) { return is_relay(id); }), 1);
   }
-  EXPECT_GT(topology().gap_us(), 0);
+  EXPECT_EQ(topology().gap_us(), 5000);
   EXPECT_TRUE(topology().gather_leaders());
   EXPECT_EQ(run_for(60s), 0);
 }
@@ -171,7 +171,8 @@ TEST_F(TopologyTest, RelaysThatAreShortOfTimeGetCompany) {
   rate = 4'200'000;
   EXPECT_EQ(run_for(30s), 0) << "70% busy";
   rate = 6'500'000;
-  run_for(30s);
+  EXPECT_EQ(run_for(2s), 1);
+  EXPECT_EQ(run_for(30s), 0);
   EXPECT_EQ(topology().relays_size(), 30);
   rate = 500'000;
   run_for(30s);
@@ -213,6 +214,17 @@ TEST_F(TopologyTest, AClusterWithOlderServersHasNone) {
   EXPECT_EQ(planner->fix({}, directory).kind(), pb::Verdict::REFUSED);
   run_for(5s);
   EXPECT_FALSE(directory.has_topology());
+}
+
+TEST(ChooseTopology, ASmallClustersGapFollowsWhatItsPacketsCost) {
+  for (const auto& [cost, gap_us] : {std::pair(4us, 1000), {10us, 3000}}) {
+    std::vector<TopologyServer> servers(12, {.packet_cost = cost});
+    for (size_t i = 0; i < servers.size(); i++) servers[i].id = PeerId{i + 1};
+    pb::Topology fixed;
+    fixed.mutable_setting()->set_relays(2);
+    EXPECT_EQ(choose_topology(fixed, servers, {.clients = 200}, Stillness::kSettled, {}).gap_us(),
+              gap_us);
+  }
 }
 
 TEST(EvenOutClients, MovesOnlyTheSurplus) {

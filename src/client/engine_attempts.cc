@@ -262,13 +262,14 @@ bool Engine::is_retry(uint64_t call) {
   if (pending == nullptr || pending->timeouts > 0) return true;
   // Overload is no reason to leave a mirror, unless it is the relay's own, which only a try can
   // tell.
-  return pending->refusals > 0 && (!pending->overloaded || way_of(call) == routing::Way::kDirect);
+  return pending->refusals > 0 &&
+         (!pending->overloaded || way_of(call) != routing::Way::kUsualRelay);
 }
 
 routing::Way Engine::way_of(uint64_t call) {
   const PendingCall* pending = pending_calls_.find_on_wire(call);
   if (pending == nullptr || pending->is_long_scan) return routing::Way::kDirect;
-  return routing::way_after(pending->timeouts, pending->refusals);
+  return routing::way_after(pending->timeouts, pending->refusals, pending->overloaded);
 }
 
 void Engine::attempt_queued_calls() {

@@ -12,6 +12,8 @@ namespace {
 // Nearly every refusal is the home's own, and a crowd that went direct would only add to its
 // trouble. So that is tried once in this many refusals.
 constexpr int kRefusalsPerDirectAttempt = 6;
+// Any change of way makes packets thinner, so only one in so many refusals for overload counts.
+constexpr int kOverloadsPerRefusal = 3;
 
 // A relay has stalled after this much silence, besides twice its longest recent one.
 constexpr Duration kLeastStall = 5ms;
@@ -26,7 +28,11 @@ constexpr uint64_t kMostSavedRepeats = 4000;
 
 }  // namespace
 
-Way way_after(int timeouts, int refusals) {
+Way way_after(int timeouts, int refusals, bool is_overloaded) {
+  if (is_overloaded && timeouts == 0) {
+    if (refusals % kOverloadsPerRefusal != 0) return Way::kUsualRelay;
+    refusals /= kOverloadsPerRefusal;
+  }
   if (timeouts + refusals == 0) return Way::kUsualRelay;
   if (timeouts > 0 && timeouts % 2 == 0) return Way::kDirect;
   if (refusals > 0 && refusals % kRefusalsPerDirectAttempt == 0) return Way::kDirect;

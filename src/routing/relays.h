@@ -31,7 +31,7 @@ enum class Way : uint8_t { kUsualRelay, kOtherRelay, kDirect };
 
 // The way for a request whose earlier attempts have failed so often. The fault may be a relay's, or
 // lie between all relays and the home, so a request that keeps failing tries each way in turn.
-Way way_after(int timeouts, int refusals);
+Way way_after(int timeouts, int refusals, bool is_overloaded);
 
 class Relays {
  public:

@@ -124,10 +124,19 @@ TEST_F(RelaysTest, WithBothRelaysSuspectedItGoesDirect) {
 TEST(WayAfter, ARequestThatKeepsFailingTriesEveryWay) {
   std::set<Way> after_timeouts;
   std::set<Way> after_refusals;
-  for (int failures = 0; failures <= 2; failures++) after_timeouts.insert(way_after(failures, 0));
-  for (int failures = 0; failures <= 6; failures++) after_refusals.insert(way_after(0, failures));
+  for (int failures = 0; failures <= 2; failures++)
+    after_timeouts.insert(way_after(failures, 0, false));
+  for (int failures = 0; failures <= 6; failures++)
+    after_refusals.insert(way_after(0, failures, false));
   EXPECT_EQ(after_timeouts.size(), 3);
   EXPECT_EQ(after_refusals.size(), 3);
+}
+
+TEST(WayAfter, OverloadSeldomChangesIt) {
+  std::multiset<Way> ways;
+  for (int refusals = 1; refusals <= 18; refusals++) ways.insert(way_after(0, refusals, true));
+  EXPECT_EQ(ways.count(Way::kOtherRelay), 3);
+  EXPECT_EQ(ways.count(Way::kDirect), 1);
 }
 
 TEST(Corrections, ARelaySendsOtherClientsAfterAMovedRangeForAMoment) {
