@@ -6,6 +6,8 @@ One rule, rent or buy on measured prices, decides at every holder, and has no th
 Replaying a change costs about 0.25 µs. No write waits for a holder any more.
 The price: without leases, every read takes at least one round trip.
 
+[The prices and the timing of checks have changed since](waiting-in-the-price.md).
+
 This overturns [fetch-or-ship](fetch-or-ship.md) and [shared-reads](shared-reads.md). The change is 4e2e492, whose parent has the old mechanisms. [docs/policies.md](../docs/policies.md) describes the result.
 
 ## The problem

@@ -6,6 +6,8 @@ A queue is waited out until it holds three seconds of calls and is still growing
 This replaced [lanes and strain](overload.md), with their wide and narrow trouble, and their timing of relayed reads.
 A relay needs no window of its own: a home's marks pass through it to the clients, and its own congestion is in [its signal](signal.md).
 
+[Marks and growth have changed since](few-waits.md), because sparing one kind starved the other.
+
 ## What changed, and why
 
 | Before | Now | Because |

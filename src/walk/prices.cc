@@ -8,6 +8,7 @@ namespace {
 // What a home spends on a shipped read, on one range of a check, and on a leaf.
 constexpr Prices kAtHome{.read = 1000, .check = 1000, .leaf = 4000};
 // A holder spends more on a mirrored read than on a shipped one, and has each change to replay.
+// The figure for a change includes the misses of the cache that a large mirror causes elsewhere.
 constexpr Prices kAtHolder{.read = -500, .check = 2000, .change = 4000, .leaf = 4000};
 // A change is sent in answer to each check that is on its way (checks.h).
 constexpr float kCopiesOfAChange = 4;
