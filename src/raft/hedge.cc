@@ -10,10 +10,6 @@ namespace {
 
 // The usual time is an average over about this many entries.
 constexpr int kMemory = 8;
-// Commits are this quick only where servers are near, and links keep no gap. Packets are cheap
-// there, so a group whose entries overlap uses the spares all the time, and takes the quicker
-// follower.
-constexpr Duration kQuickCommit = 3ms;
 
 }  // namespace
 
@@ -27,9 +23,6 @@ void Hedge::update() {
     if (timed_->index <= log.synced()) timed_.reset();
   }
   if (!timed_ && log.commit() < log.last_index()) timed_ = {log.last_index(), state_.now};
-  if (timed_ && timed_->index < log.last_index() && usual_ > 0ns && usual_ < kQuickCommit) {
-    on_until_ = std::max(on_until_, state_.now + timeout());
-  }
   if (!timed_ || state_.now < timed_->since + timeout()) return;
   if (!is_on()) {
     RT_REACHED("raft: a late commit called on the spares");
