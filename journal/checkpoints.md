@@ -77,7 +77,7 @@ sends LMDB's `fdatasync` to [`gentle_sync.cc`](../src/store/gentle_sync.cc), whi
 | In one call | 7.4, 3.3 | 19.5, 14.2 | 44, 59 |
 | **In steps** | **1.4, 1.9** | **12.2, 13.1** | 74, 80 |
 
-**Not cured.** On a core that it shares with the loop, a checkpoint's thread now and then keeps the core until the scheduler's tick. A trace of 12 s of twelve servers had 150 such
+**[Cured later](late-seconds.md).** On a core that it shares with the loop, a checkpoint's thread now and then keeps the core until the scheduler's tick. A trace of 12 s of twelve servers had 150 such
 waits of over 2 ms, the longest 7.3. A short slice gave 120, 176 and 86; `SCHED_IDLE` 78; and yielding every 0.2 ms 34 and 181. That is noise, so none was kept. A second core should avoid it.
 
 ## Tests

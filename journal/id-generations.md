@@ -1,0 +1,58 @@
+# Callers' request IDs in generations
+
+**Decision.** From feature level 5, the request ID table is up to 128 trees of 12 MiB. Only the newest takes records, in place.
+Each knows its latest date, so a new ID is sought in one or two, and an old tree is dropped unread.
+A hot range that its records cut short goes on moving, slice after slice; one that is only being tidied stays until they expire.
+A hot range now spreads as quickly with IDs as without. A minute into 700,000 a second, a write's p99 was 24 to 77 ms, and not 57 to 785 and rising.
+**The aim of 70% of `onsale`'s capacity was missed:** 700,000 is not within 10 ms.
+
+## The problem
+
+Records are sorted by the key that was written, so that they can move with it, and are kept for ten minutes. Soon each hot key has leaves of its own, and every write dirties a different one.
+A checkpoint then writes 4 KB for a record of 75 bytes. The purge read every one of those leaves again.
+
+A move was cut short at 64 pages of records, but the plan took the whole range to have gone. And a key with more records than that could not move at all.
+
+## The options
+
+Only the last was built.
+
+| Option | |
+|---|---|
+| A log in order of time, with a filter in memory | Ten minutes at 240,000 writes a second is 45 MB of filters on each of 12 servers, and a move must read the whole log |
+| Fixed buckets of dates at the front of the row's key | A bucket must be about 2 s wide to stay in memory at the peak. Every move would then visit 300, however quiet the group |
+| Leave the records behind, and send old IDs to the former owner | Moves would cost nothing. But a retry would depend on two groups, and every rescue and salvage would have to allow for that |
+| **Close a tree when it is large** | A quiet group has one tree, as before. Rows and slices keep their format |
+
+A group that began below level 5 does not know its tree's latest date. That tree is always searched, and purged row by row, until it is empty. A tree with an ID from the future stays open, since otherwise one fast
+clock would make every write search dozens. So such a client costs what the single tree did.
+
+A salvage cannot tell one generation's stray leaves from another's. If two have lost inner nodes, it gives those leaves up, and bars their dates as for any lost record.
+
+## Measured
+
+Twelve servers, 19 clients and 20 million keys on a quiet 32-core machine; `onsale --holds --request-ids` at 700,000 a second for 55 s. One run each of one build, which differ only in whether trees are closed.
+
+| | Written to the disk at the end | Checkpoints' cores | A write's p99 | Slowest call at the opening |
+|---|---|---|---|---|
+| One tree | 275 MB/s | 0.88 | 475 ms | 1.2 s |
+| **Generations** | 159 | 0.53 | 69 | 0.22 |
+
+About 110 MB/s of each is the log. In the first 30 s the single tree was the *better* one (10 to 33 ms against 11 to 207), while it still fitted in memory. Why was not traced; moves are the suspect.
+A first comparison, of 25 s, showed no difference at all.
+
+2,000 keys were written 600,000 times, and then made hot. The busiest of six servers' share of the writes, every 4 s:
+
+| | |
+|---|---|
+| No IDs | 66, 48, 43, 45, 45% |
+| IDs, before | About 95% after 12 s |
+| **IDs** | 67, 52, 51, 48, 39% |
+| **IDs, 32 keys,** which did not move before | 44, 31, 31, 31, 31% |
+
+## What remains
+
+Every such write is logged, and one that may meet a hold first waits for a majority's clocks, so its median is twice a plain write's. Applying is 22% of the servers' time, and about half of that is the table, mostly cache misses in a
+leaf that is searched, moved and summed for one record. Changing it in place gained little for that reason: applying was 31.1% before and 30.6% after, on a crowded machine.
+
+No real run lasted the ten minutes that the disk needs to level off. A unit test and the simulator see generations dropped. A key with over 4 MiB of records still cannot move until they expire.
