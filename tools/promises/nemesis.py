@@ -1,6 +1,7 @@
 """Starts a cluster and its clients, makes the faults, and reads everything at the end. The current folder gets the record."""
 
 import collections, glob, traceback
+from pathlib import Path
 import faults
 from cluster import *
 
@@ -39,6 +40,7 @@ def watch_status():
             "@status",
             "healthy" if report.get("healthy") else "serving" if report.get("serving") else "not",
             began,
+            runnable=Path("/proc/loadavg").read_text().split()[3],  # Shows starved cores.
         )
         for server in report.get("servers", []):
             values = server.get("counters") or {}
