@@ -43,7 +43,8 @@ One quiet machine of 32 cores, 12 servers, a round trip of 2 ms, `onsale` under 
 | 50, 1.5M | 8.6, 300 | 6.5, 34 | 23, 2,000 | |
 
 - At 500,000 a call cost a client 37 µs direct and 20 to 23 relayed. A gap without relays gained nothing: a median of 18 ms at either 1 or 3 ms.
-- The first guess, 48 clients and 4,000 packets a second at one server, was ten times too eager for this machine. The limit is now on the busiest server's packets times the number of servers, or on delay outside the process.
+- The first guess, 48 clients and 4,000 packets a second at one server, was ten times too eager for this machine. The limit is now on the busiest server's packets times the number of servers, or on delay outside the process. That missed servers which were too full to take so many packets, so being 85% busy counts too.
+  On 15 shared cores, 200 new clients at 300,000 then had relays within their first second, and later a gap of 1.5 ms and a median of 12.4 ms.
 - **Beyond capacity, relays did worse.** Offered 1.5M by 200 clients, direct served all of it with a p99 of 0.9 s, and relayed served 1.2 to 1.5M with calls that timed out. In a smaller repeat the refusals all came from the hot homes, and none from the relays.
 - Gathering alone helped 50 clients at 1.5M. The planner does not yet choose that by itself.
 

@@ -208,8 +208,10 @@ Demand demand_on(Servers servers) {
 bool is_short_of_packets(const TopologyServer& server, size_t cluster_size,
                          const TopologySettings& settings) {
   const uint64_t packets = server.callers.packets_per_s();
+  // A full server gets no more packets, however many its clients would send.
+  const bool is_full = std::ranges::min(server.latest_busy) > kMostBusy;
   return packets >= settings.many_packets_per_s &&
-         (server.delay >= kTellingDelay ||
+         (is_full || server.delay >= kTellingDelay ||
           packets * cluster_size >= settings.bearable_packets_per_s);
 }
 

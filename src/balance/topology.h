@@ -13,6 +13,7 @@
 // See journal/topology.md.
 #pragma once
 
+#include <array>
 #include <map>
 #include <span>
 #include <string_view>
@@ -33,8 +34,8 @@ struct TopologySettings {
   // least this many packets in a second.
   uint32_t many_clients = 72;
   uint32_t many_packets_per_s = 1000;
-  // Unless that server's machine shows delay, the cluster must also be unable to bear as many
-  // packets at every server. This is what it can bear in all.
+  // Unless that server is full or its machine shows delay, the cluster must also be unable to bear
+  // as many packets at every server. This is what it can bear in all.
   uint64_t bearable_packets_per_s = 600'000;
   // A change that is not urgent is made only this long after the last. Demand counts as fallen once
   // it has stayed low for as long, or up to twice that.
@@ -53,6 +54,8 @@ struct TopologyServer {
   // The share of its time that it is busy, and that it would be if packets cost nothing.
   float busy = 0;
   float work = 0;
+  // The first of those as its last two reports had it, and not smoothed.
+  std::array<float, 2> latest_busy{};
   // How long work waits outside its process, for a core or in the machine's network.
   Duration delay{};
   // The share of its machine's processor time that the host takes.

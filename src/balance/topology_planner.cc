@@ -44,6 +44,7 @@ void TopologyPlanner::hear(const pb::Report& report, const pb::Directory& direct
   server.callers = report.callers();
   server.stolen = report.stolen() > 0 ? std::min(report.stolen(), 1.0F) : 0;
   const flow::Signal signal = flow::Signal::from(report.signal());
+  server.latest_busy = {signal.busy, server.latest_busy[0]};
   add_to_mean(server.busy, signal.busy, is_first);
   add_to_mean(server.work, signal.work(), is_first);
   add_to_mean(server.delay, std::min(signal.late + signal.network, kLongestCountedDelay), is_first);

@@ -127,6 +127,14 @@ TEST_F(TopologyTest, ASurgeGetsRelaysAtOnceOnDistinctMachinesInEveryZoneAndKeeps
   EXPECT_EQ(run_for(60s), 0);
 }
 
+TEST_F(TopologyTest, ACrowdThatFillsItsServersGetsRelaysHoweverFewPacketsGetThrough) {
+  clients = 400;
+  rate = 15'000;
+  leaders_busy = 950;
+  EXPECT_EQ(run_for(1ms), 0) << "one busy moment is not enough";
+  EXPECT_EQ(run_for(1ms), 1);
+}
+
 TEST_F(TopologyTest, RelaysOutlastALullButNotALongOne) {
   surge();
   rate = 0;
