@@ -34,6 +34,17 @@ So the one rule is the gap.
 Two designs were not built. The home could have the follower tell the client, in one and a half round trips, with the links of the one way and the packets of both.
 And a client whose witnesses are silent could ask the home for a round. Refusing the reads, so that they are tried again, needs no third protocol, and costs that client 50 ms once.
 
+## Beside unconfirmed reads
+
+Twelve servers on the same busy machine, for 4 or 5 s. The second build has the new waits and the cheaper writes too.
+
+| Lookup p50, ms | 72a7bf6, unconfirmed | a6bdab0 | Aim |
+|---|---|---|---|
+| Idle, three runs | 0.26, 0.30, 0.33 | 0.38, 0.40, 0.40 | 0.3 |
+| 18 clients, 850,000, four million keys, one run | 2.0 | 1.6 | 2 |
+
+The idle aim is missed by 0.1 ms. I did not trace that. The client sends and takes two packets, and waits for the later of two servers that were asleep.
+
 ## What the prototype lacked
 
 It compared terms alone. Reading `Raft::admit` showed three more things that a follower's reply proves, and [the model](../tools/model/witnesses.h) finds a stale read without each:
