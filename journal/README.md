@@ -27,6 +27,8 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [late-holds](late-holds.md) | Why a home believes its own clock that a hold has ended |
 | [wrong-time](wrong-time.md) | Clocks that jump: ignoring them, containing them, and the way back |
 | [measured-time](measured-time.md) | A group's time advances only by what most members measured. This replaces the two entries above |
+| [anchors-during-an-upgrade](anchors-during-an-upgrade.md) | Groups carry their anchors in an entry that 0.4.0 stores unread |
+| [holds-gain-every-doubt](holds-gain-every-doubt.md) | No move or reboot costs a hold any time, and no stray vote dates it |
 | [mirrors](mirrors.md) | Mirroring hot ranges in clients and relays, and choosing by cost |
 | [fetch-or-ship](fetch-or-ship.md) | The policies, and the checks, patches and leases that mirrors replaced |
 | [fair-rivals](fair-rivals.md) | How our placement had weakened the other policies, why some aims are out of reach, and what outlasts an overload |
@@ -63,6 +65,19 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 
 | Speed | |
 |---|---|
+| [topology](topology.md) | The planner chooses a few relays for all traffic. This replaces relays-by-price |
+| [gathered-leaders](gathered-leaders.md) | One leader for each set of members, on the machine that loses least time |
+| [few-links-on-fleets](few-links-on-fleets.md) | What 100 machines made of those two |
+| [few-waits](few-waits.md) | A fixed turn and one gap, and why writes starved. This replaces batching |
+| [waiting-in-the-price](waiting-in-the-price.md) | Fixed prices for mirrors, and checks that overlap |
+| [witnesses](witnesses.md) | Confirming a read in the round trip that answers it |
+| [unlogged-losers](unlogged-losers.md) | A losing write needs no log entry |
+| [late-seconds](late-seconds.md) | What stalled loops and commits, and what a write still costs |
+| [id-generations](id-generations.md) | Callers' request IDs in generations, and moves of ranges that have many |
+| [cost-of-a-read](cost-of-a-read.md) | Descents in turn, and what did not pay |
+| [passing-an-operation-on](passing-an-operation-on.md) | A relay's cost, and why the wire stays Protocol Buffers |
+| [cost-of-a-call](cost-of-a-call.md) | Fewer wake-ups and instructions in a client |
+| [cost-of-interfaces](cost-of-interfaces.md) | Every operation through C++, C, Python, the gateway and the command |
 | [first-version](first-version.md) | The baseline |
 | [event-loop](event-loop.md) | epoll against Asio and io_uring |
 | [new-control-on-fleets](new-control-on-fleets.md) | What real machines made of the signal, mirrors and relays, and why openings got worse |
@@ -122,6 +137,11 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [attempts-to-break-measured-time](attempts-to-break-measured-time.md) | Early ends that the first version of measured time still had |
 | [attempts-to-break-purchases](attempts-to-break-purchases.md) | The new operations at their limits, with TLS, and in an upgrade |
 | [promises](promises.md) | Every promise, and what a check on real processes found after the fixes |
+| [figures-of-0.2.0-on-a-fleet](figures-of-0.2.0-on-a-fleet.md) | The peak, faults and growth on 100 machines, before confirmed reads |
+| [figures-of-0.2.0-on-one-machine](figures-of-0.2.0-on-one-machine.md) | The same release beside etcd and Redis, with holds, and with more data than memory |
+| [policies-earlier](policies-earlier.md) | The six policies, before mirrors |
+| [postgresql](postgresql.md) | The same purchases in PostgreSQL |
+| [attempts-to-break-quick-answers](attempts-to-break-quick-answers.md) | A review of witnesses, unlogged losers and repeated calls, and runs under faults |
 | [outside-check-of-0.5.0](outside-check-of-0.5.0.md) | The promises of release 0.5.0, purchases included, on real processes |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | `onsale` before and after the fixes, on real processes |
 | [cost-of-0.5.0](cost-of-0.5.0.md) | `onsale` beside release 0.4.0, and the first figures for purchases |
