@@ -35,6 +35,8 @@ Sleeps and rests were not measured apart. Even the first row had two late second
 **Borrowing.** A server here has 150 MB of leaves, and checkpoints ran back to back beyond 64 MB of dirty ones, while the cache for clean ones was half empty. With borrowing they take 0.23 cores and not 1.27.
 It does nothing for a server whose data is far larger than its memory. There a changed leaf costs a checkpoint about 14 µs, spread evenly over LMDB, the audit, the page cache and the write-out.
 
+Four servers that loaded 20 million keys and then ran `uniform` peaked at 544 MiB, against 516 for release 0.5.0. The load took 9.2 s against 7.9, in single runs on a crowded machine; the rests may be why.
+
 **Starving writes.** At a niceness of 10, checkpoints had 0.8 of the twelve cores in that state. They fell behind, and writes timed out at 10 s while reads were served. At 3 they had 1.27, and writes took 2 s. The hosts' noise differed between those runs.
 
 At most 256 leaves now wait for their checksums, and not 1,024. Beginning a checkpoint fell from 42 samples in long turns to 2, in runs of 29 and 12 s.
