@@ -6,6 +6,7 @@ import re
 import subprocess
 from pathlib import Path
 
+import pytest
 from harness import BENCH, MAX_VALUE_BYTES, TIMEOUT_S, in_background, wait_until
 from test_python import roamtree
 
@@ -33,8 +34,14 @@ def test_a_load_larger_than_memory(new_fleet):
     assert most <= MEMORY_MIB
 
 
-def test_short_writes_with_long_results_fit_in_the_budget(new_fleet):
-    fleet = new_fleet(3, {"--memory-mib": MEMORY_MIB, "--node-bytes": 512})
+# docs/operations.md asks for a third more than the budget.
+@pytest.mark.parametrize(
+    ("flags", "limit_mib"),
+    [({"--node-bytes": 512}, MEMORY_MIB), ({}, MEMORY_MIB * 4 // 3)],
+    ids=["small nodes", "default nodes"],
+)
+def test_short_writes_with_long_results_fit_in_memory(new_fleet, flags, limit_mib):
+    fleet = new_fleet(3, {"--memory-mib": MEMORY_MIB, **flags})
     steps = [roamtree.steps.get("key")] * 63
     answers = 0
 
@@ -46,7 +53,7 @@ def test_short_writes_with_long_results_fit_in_the_budget(new_fleet):
                 answers += 1
 
     def has_enough():
-        assert max(map(anonymous_mib, fleet.servers)) <= MEMORY_MIB
+        assert max(map(anonymous_mib, fleet.servers)) <= limit_mib
         return answers >= 300
 
     with roamtree.Client(fleet.addresses, timeout=TIMEOUT_S) as client:

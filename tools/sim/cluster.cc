@@ -341,7 +341,7 @@ std::string Cluster::check_history() const {
   // A conditional write that succeeds is judged by an end that another call was told. A move may
   // have changed that since, by no more than this, and an outage that counted as nothing by any
   // time.
-  constexpr Duration kLongestMove = 2s;
+  constexpr Duration kLongestMove = 1900ms;
   const auto without_conditions_from = [&](Instant from) {
     check::History timed = history_;
     for (check::Call& call : timed.calls) {
