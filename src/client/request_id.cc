@@ -199,7 +199,10 @@ void Sessions::close(OpenWrite& write) {
 }
 
 std::unique_ptr<OpenWrite> Sessions::keep_open(OpenWrite& write) {
-  auto kept = std::make_unique<OpenWrite>(std::exchange(write, {}));
+  // With -O1, GCC 12 takes a move from an empty temporary for a read of uninitialised memory.
+  static const OpenWrite kUnsent;
+  auto kept = std::make_unique<OpenWrite>(write);
+  write = kUnsent;
   kept->is_abandoned = true;
   if (kept->session != nullptr) kept->session->open[kept->sequence] = kept.get();
   return kept;
