@@ -1,5 +1,4 @@
 #include "home/homes.h"
-#include "home/older_homes.h"
 
 #include <absl/container/inlined_vector.h>
 
