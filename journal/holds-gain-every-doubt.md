@@ -39,6 +39,9 @@ In one run of `passing-faults`, a load skipped 11 rows that had over 50 ms left,
 So the stamp passed them by that round trip. Holds with a time to live moved with it, but a loaded row has a Unix time. The relabelling now stops short by that much.
 The cause was inferred from the run's log, and `RebootsWithNoTimeDaemon.LeaveNoGroupAheadOfRightClocks` then showed it. The seed itself cannot be replayed on other code.
 
+That mended only one of three ways to relabel. Seed 1395 then failed in the same words: a rebooted member was anchored to the vote of one that had been paused, and a `clock-jump-wait` of nothing had the group follow its wall clocks at once.
+In a traced copy of that run a group ended 242 ms ahead. Every forward relabelling now stops short, that of `reset-time` too. `RebootBesideAPause.LeavesNoGroupAheadOfRightClocks` fails in 2 of its 24 seeds without that.
+
 ## A review of the last fixes of 0.5.0
 
 | Fix | Found |

@@ -112,6 +112,13 @@ void Timekeeper::look_at_clocks(Instant now, bool follows_at_once) {
   } else {
     by_ms = judge_wall_clocks(votes, wanted);
     if (follows_at_once) by_ms = votes.plain_wall_lead_ms(settings_.least_relabelling);
+    if (by_ms > 0) {
+      // New anchors, and the votes of members that were paused, are behind the last stamp. That
+      // moves with them, and must not pass the wall clocks.
+      const int64_t voted_ms =
+          clock_.steady().ms + votes.reached_by_most(&Votes::Vote::least_ahead_ms);
+      by_ms -= std::clamp<int64_t>(leadership_.time_ms() - voted_ms, 0, by_ms);
+    }
   }
   if (by_ms != 0) relabel(by_ms, wanted);
   if (is_upgrading) keep_votes_behind_bare_clocks(wanted);
@@ -226,13 +233,7 @@ int64_t Timekeeper::judge_wall_clocks(const Votes& votes, pb::Timekeeping& wante
     if (off_ms <= settings_.least_relabelling / 1ms) relabel(0, wanted);
     return 0;
   }
-  if (wanted.walls() == Walls::UNCOMPARED) {
-    // New anchors are a round trip behind the last stamp, which must not pass the wall clocks.
-    const int64_t voted_ms =
-        clock_.steady().ms + votes.reached_by_most(&Votes::Vote::least_ahead_ms);
-    const int64_t beyond_ms = static_cast<int64_t>(leadership_.time_ms()) - voted_ms;
-    return std::max<int64_t>(lead_ms - std::max<int64_t>(beyond_ms, 0), 0);
-  }
+  if (wanted.walls() == Walls::UNCOMPARED) return std::max<int64_t>(lead_ms, 0);
   if (wanted.walls() == Walls::STAYED_BEHIND && lead_ms < 0) return 0;
   const Walls::Walls side = lead_ms > 0 ? Walls::AHEAD : Walls::BEHIND;
   if (wanted.walls() != side || wanted.walls_since_ms() == 0) {

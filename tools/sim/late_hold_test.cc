@@ -167,6 +167,19 @@ TEST_P(RebootsWithNoTimeDaemon, LengthenAHoldOnlyByTheTimeThatNoMajorityMeasured
   EXPECT_EQ(cluster.check_history(), "");
 }
 
+// The most by which a group's time is ahead of the right time, in the next eight seconds.
+Duration watch_lead_of_groups(Cluster& cluster) {
+  Duration most_ahead = Duration::min();
+  for (int look = 0; look < 2000; look++) {
+    cluster.wait(4ms);
+    for (const replica::Replica* replica : cluster.servers()[0].process().replicas().replicas()) {
+      const WallTime time = from_unix_ms(home::group_of(*replica).time().now_ms());
+      most_ahead = std::max<Duration>(most_ahead, time - cluster.right_time());
+    }
+  }
+  return most_ahead;
+}
+
 // Members are anchored a round trip behind the last stamp, which must not pass the wall clocks when
 // their votes are relabelled. A loaded row would end early.
 TEST_P(RebootsWithNoTimeDaemon, LeaveNoGroupAheadOfRightClocks) {
@@ -184,16 +197,43 @@ TEST_P(RebootsWithNoTimeDaemon, LeaveNoGroupAheadOfRightClocks) {
   for (SimulatedServer& server : cluster.servers()) server.start();
   cluster.world().scheduler.after(random.between(500ms, 1500ms),
                                   [&] { cluster.world().fabric.clear_lags(); });
-  Duration most_ahead = Duration::min();
-  for (int look = 0; look < 2000; look++) {
-    cluster.wait(4ms);
-    for (const replica::Replica* replica : cluster.servers()[0].process().replicas().replicas()) {
-      const WallTime time = from_unix_ms(home::group_of(*replica).time().now_ms());
-      most_ahead = std::max<Duration>(most_ahead, time - cluster.right_time());
-    }
-  }
+  const Duration most_ahead = watch_lead_of_groups(cluster);
   EXPECT_LE(most_ahead / 1ms, 1);
   EXPECT_GE(most_ahead / 1ms, -500);
+}
+
+// The member that reboots is anchored to the vote of one that was paused, far behind the last
+// stamp.
+class RebootBesideAPause : public testing::TestWithParam<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(, RebootBesideAPause, testing::Range<uint64_t>(1, 25));
+
+TEST_P(RebootBesideAPause, LeavesNoGroupAheadOfRightClocks) {
+  Random random(GetParam());
+  ClusterSettings settings{.seed = GetParam(), .servers = 3, .server = {}};
+  settings.server.home.jump_wait = 0s;
+  Cluster cluster(settings);
+  found(cluster);
+  cluster.wait(1s);
+  SimulatedClient& alice = cluster.add_client();
+  ASSERT_TRUE(alice.put("seat", "free").ok());
+  std::vector<SimulatedServer*> followers;
+  for (SimulatedServer& server : cluster.servers()) {
+    if (&server != &cluster.home_of("seat")) followers.push_back(&server);
+  }
+  SimulatedServer& paused = *followers[0];
+  SimulatedServer& rebooted = *followers[1];
+  paused.host().freeze();
+  cluster.wait(random.between(500ms, 1s));
+  ASSERT_TRUE(alice.put("seat", "alice").ok());
+  rebooted.cut_power();
+  for (SimulatedServer& from : cluster.servers()) {
+    cluster.world().fabric.set_lag(from.host(), paused.host(), random.between(100ms, 1s));
+  }
+  cluster.wait(600ms);
+  paused.host().resume();
+  cluster.set_wall_error(paused.host(), 0s);
+  rebooted.start();
+  EXPECT_LE(watch_lead_of_groups(cluster) / 1ms, 1);
 }
 
 // Of two clocks the earlier counts, and the check must know that one of them has stopped.
