@@ -142,6 +142,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [policies-earlier](policies-earlier.md) | The six policies, before mirrors |
 | [postgresql](postgresql.md) | The same purchases in PostgreSQL |
 | [attempts-to-break-quick-answers](attempts-to-break-quick-answers.md) | A review of witnesses, unlogged losers and repeated calls, and runs under faults |
+| [outside-check-of-0.6.0](outside-check-of-0.6.0.md) | The promises of release 0.6.0, with relays, witnesses and unlogged losers |
 | [outside-check-of-0.5.0](outside-check-of-0.5.0.md) | The promises of release 0.5.0, purchases included, on real processes |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | `onsale` before and after the fixes, on real processes |
 | [cost-of-0.5.0](cost-of-0.5.0.md) | `onsale` beside release 0.4.0, and the first figures for purchases |

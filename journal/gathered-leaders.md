@@ -15,7 +15,7 @@ With 20 relays and 120 leaders there are 4,800 directed links between them, and 
 | Always gather | Not built. One machine's 12 servers would have four leaders, and every surge would wait two seconds or more for hand-overs |
 | Gather, counting only neighbours (27a2c51) | On 100 machines: 40 leaders of 12 groups each, and 435,000 packets a second in all at 1.5M |
 | Also count the time that a machine's host takes. **Chosen** | The mean leader's machine lost 0.13 to 0.26 of a core, and the mean follower's 0.34 to 0.57. Before, on another fleet, both lost about 0.4 |
-| Spread leaders behind relays | Not measured: the run was lost to a mistake in its script |
+| Spread leaders behind relays | At 3M on slow machines, beyond capacity, with 24 relays and a gap of 8 ms: p99 237 ms and 13 moves a second. Gathered, with 32 relays: 519 ms and 55. One run each |
 
 At 3M the p99 was 82 and 89 ms before the last change, and 62 and 66 after it. That was another fleet, and cold reads became cheaper in between, so the change's own share is not known.
 
