@@ -142,6 +142,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [policies-earlier](policies-earlier.md) | The six policies, before mirrors |
 | [postgresql](postgresql.md) | The same purchases in PostgreSQL |
 | [attempts-to-break-quick-answers](attempts-to-break-quick-answers.md) | A review of witnesses, unlogged losers and repeated calls, and runs under faults |
+| [calls-refused-after-faults](calls-refused-after-faults.md) | The 11 of 20,160 new seeds that fail on 0.6.0. Open |
 | [outside-check-of-0.6.0](outside-check-of-0.6.0.md) | The promises of release 0.6.0, with relays, witnesses and unlogged losers |
 | [outside-check-of-0.5.0](outside-check-of-0.5.0.md) | The promises of release 0.5.0, purchases included, on real processes |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | `onsale` before and after the fixes, on real processes |

@@ -84,6 +84,8 @@ The choice of leaders counts stolen time, but not a machine that is simply slow.
 
 At 1.7M the new code served more than was offered, so it was probably still clearing the backlog of its cold start.
 
+At ef6035b and 1.2M, with a ramp, the new code met the limit in three runs of 10 s out of three, and two of 65 s out of three. 72a7bf6 met it in none.
+
 ## What is left
 
 - **Leaders and relays run out together,** while half of the servers only follow, at a fifth of a core. More of either makes more links for the other. Leaders could be spread set by set, and a slow machine's first.
