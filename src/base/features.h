@@ -31,7 +31,7 @@ inline constexpr FeatureLevel kFirstFeatureLevel{0};
 inline constexpr FeatureLevel kOldestFeatureLevel{3};
 inline constexpr char kOldestRelease[] = "0.4.0";
 // The newest that this program knows.
-inline constexpr FeatureLevel kNewestFeatureLevel{5};
+inline constexpr FeatureLevel kNewestFeatureLevel{6};
 
 // The format number for files that programs below `level` must refuse. A program refuses any format
 // number above its own.
@@ -114,5 +114,17 @@ inline constexpr FeatureLevel kAnchoredTime{4};
 
 // A group can owe moved holds some time, in place of changing their ends (group/hold_shift.h).
 inline constexpr FeatureLevel kOwedTime{5};
+
+// Groups log marks, which together make one instant of the index.
+inline constexpr FeatureLevel kMarks{6};
+
+// Replicas keep the changes of the ranges that somebody has asked for.
+inline constexpr FeatureLevel kStreams{6};
+
+// A group may have five replicas.
+inline constexpr FeatureLevel kFiveReplicas{6};
+
+// A group that owns no keys may be retired.
+inline constexpr FeatureLevel kRetiredGroups{6};
 
 }  // namespace roamtree
