@@ -63,6 +63,8 @@ enum class Bug {
   kBelieveEarlierWitness,
   kIgnoreWitnessClock,
   kVoteWithOldDisk,
+  kTakeTwoForAMajority,
+  kBelieveOneWitness,
   kHeedSupersededProcess,
   kServeUncheckedKeys,
   kExpireByOwnClock,

@@ -39,7 +39,7 @@ constexpr Permission kPermissions[] = {
     {kServer, "ControlMessage", "not_planner verdict server_status audit_answer"},
     {kServer, "ControlMessage", "leaving spared slowness rescue_answer"},
     {kServer, "ControlMessage", "history_question history_answer"},
-    {kOperator, "ControlMessage", "set_topology"},
+    {kOperator, "ControlMessage", "set_topology replicas_request"},
     {kServer, "ControlMessage", "topology_notice"},
 
     {kReadOnly, "Continuation", "call key before group epoch policy timeout_ms trace"},
@@ -89,7 +89,8 @@ constexpr Permission kPermissions[] = {
     {kReadOnly, "Calls", "lookups scans writes refused unknown"},
     {kReadOnly, "Latencies", "counts total_ns"},
 
-    {kOperator, "InitRequest", "servers"},
+    {kOperator, "InitRequest", "servers replicas"},
+    {kOperator, "ReplicasRequest", "replicas"},
     {kOperator, "DrainRequest", "address"},
     {kOperator, "StatusQuery", "activity"},
     {kOperator, "ActivityQuery", "seconds keys_per_second"},
