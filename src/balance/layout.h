@@ -21,8 +21,12 @@ namespace roamtree::balance {
 
 // How many replicas each group of a new cluster gets.
 inline constexpr int kUsualReplicas = 3;
-// How many members each of this cluster's groups has.
-inline int replicas_per_group(const pb::Directory& /*directory*/) { return kUsualReplicas; }
+inline constexpr int kMostReplicas = 5;
+// How many members each of this cluster's groups should have. After a change of that number, a
+// group has any from kUsualReplicas to kMostReplicas for a while.
+inline int replicas_per_group(const pb::Directory& directory) {
+  return directory.replicas() == kMostReplicas ? kMostReplicas : kUsualReplicas;
+}
 
 // Servers, in the directory's order of preference.
 using Members = std::vector<PeerId>;

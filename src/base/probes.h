@@ -81,6 +81,8 @@ enum class Bug {
   kRepeatDeleteRange,
   kCommitOneIntent,
   kDropIntentsInMove,
+  kUnsealForRetiredTarget,
+  kCloseWithKeys,
   kReadPastIntents,
 };
 

@@ -42,6 +42,7 @@ Group::Group(GroupId id, tree::NodeSource& nodes, std::string_view bytes)
   intents_.import_from(saved.intents());
   directory_ = saved.directory();
   rescue_ = saved.rescue();
+  is_closed_ = saved.closed();
   unfinished_restores_ = saved.unfinished_restores();
   earliest_expiry_ms_ = owned_branches_.earliest_expiry();
 }
@@ -55,6 +56,7 @@ std::string Group::save() const {
   saved.set_next_node(counters_.next_node);
   saved.set_next_version(counters_.next_version);
   saved.set_rows(rows_);
+  saved.set_closed(is_closed_);
   owned_branches_.save(saved);
   retry_records_.save(saved);
   if (!intents_.empty()) intents_.export_to(*saved.mutable_intents(), KeyRange{});
@@ -160,6 +162,9 @@ bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply
       return is_frozen() || adopt(command.adopt(), edit);
     case pb::Command::kEndMove:
       return is_frozen() || end_move(command.end_move(), edit);
+    case pb::Command::kClose:
+      is_closed_ |= id_ > kFirstGroup && !is_frozen() && owned_branches_.all().empty();
+      return true;
     case pb::Command::kForgottenMove:
       if (has_forgotten(GroupId{command.forgotten_move().target()},
                         command.forgotten_move().number())) {
@@ -310,8 +315,8 @@ bool Group::adopt(const pb::Command::Adopt& adoption, tree::Edit& edit) {
     owned_branches_.note_received(source, outcome);
     return true;
   }
-  // The slice's holds would end early here.
-  if (adoption.time_limit_ms() != 0 && time_.now_ms() > adoption.time_limit_ms()) {
+  // Beyond the limit, the slice's holds would end early here.
+  if (is_closed_ || (adoption.time_limit_ms() != 0 && time_.now_ms() > adoption.time_limit_ms())) {
     owned_branches_.note_received(source, outcome);
     return true;
   }

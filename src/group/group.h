@@ -82,6 +82,8 @@ class Group {
   FeatureLevel level() const { return level_; }
   // Until its first home has logged a configuration, a group holds nothing.
   bool has_begun() const { return config_.node_bytes() != 0; }
+  // The group holds no keys, and will never take any again (balance/retirement.h).
+  bool is_closed() const { return is_closed_; }
   const OwnedBranches& owned_branches() const { return owned_branches_; }
   const Intents& intents() const { return intents_; }
   const Sessions& sessions() const { return retry_records_.sessions(); }
@@ -168,6 +170,7 @@ class Group {
   pb::Directory directory_;
   pb::RescueState rescue_;
   pb::Restores unfinished_restores_;
+  bool is_closed_ = false;
   // These are not part of the state.
   UntouchedSlices untouched_slices_;
   WriteApplier applier_{{.nodes = nodes_,

@@ -50,6 +50,11 @@ class Directory {
   // Includes the members that are leaving the group. Empty if the group is unknown.
   std::vector<PeerId> members_of(GroupId group) const;
   bool lists(GroupId group, PeerId member) const;
+  // Whether the group has left the cluster for good, having given all its keys away.
+  bool is_retired(GroupId group) const {
+    const uint32_t last = directory_.last_group();
+    return groups_.size() <= last && known() && raw(group) <= last && !groups_.contains(group);
+  }
   void note_leader(GroupId group, PeerId server, uint64_t term);
   // Some other server that seems to be there, or kNobody.
   PeerId any_server(Random& random) const;
