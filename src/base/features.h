@@ -121,6 +121,9 @@ inline constexpr FeatureLevel kMarks{6};
 // Replicas keep the changes of the ranges that somebody has asked for.
 inline constexpr FeatureLevel kStreams{6};
 
+// A caller may have a range spread before its traffic comes (home/move/preparer.h).
+inline constexpr FeatureLevel kForecasts{6};
+
 // A group may have five replicas.
 inline constexpr FeatureLevel kFiveReplicas{6};
 

@@ -166,6 +166,7 @@ bool Home::run(pb::Continuation& continuation, Instant now, const Located& locat
     case pb::Continuation::kDatesQuery:
       return reader_.tell_used_dates(continuation, *owned);
     case pb::Continuation::kCheck:
+    case pb::Continuation::kForecast:
     case pb::Continuation::kOldCheck:
     case pb::Continuation::OPERATION_NOT_SET:
       break;

@@ -72,6 +72,8 @@ constexpr Permission kPermissions[] = {
     {kReadOnly, "Scan", "bound limit sent_bytes"},
     {kReadOnly, "Count", "bound"},
     {kServer, "Count", "rows leaves"},
+    {kReadWrite, "Continuation", "forecast"},
+    {kReadWrite, "Forecast", "bound for_ms rows rows_before"},
     {kReadOnly, "Fetch", "held top from_home level"},
     {kReadOnly, "NodeVersion", "id version"},
     {kReadOnly, "Check", "items takes_pins"},

@@ -135,6 +135,7 @@ bool is_well_formed(const pb::Continuation& continuation) {
              (!continuation.fetch().top() || is_in_top(continuation));
     case pb::Continuation::kCheck:
       return is_well_formed_check(continuation.check());
+    case pb::Continuation::kForecast:
     case pb::Continuation::kOldCheck:
       return false;
     case pb::Continuation::kInspect:

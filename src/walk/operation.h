@@ -107,6 +107,8 @@ inline Traits traits_of(const pb::Continuation& continuation) {
       return {.reach = Reach::kOnwards, .heading = Heading::kScan};
     case pb::Continuation::kCount:
       return {.reach = Reach::kOnwards, .level = kTravel};
+    case pb::Continuation::kForecast:
+      return {.reach = Reach::kOnwards, .level = kForecasts};
     case pb::Continuation::kFetch:
     case pb::Continuation::kInspect:
     case pb::Continuation::kDatesQuery:
