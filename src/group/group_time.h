@@ -100,6 +100,11 @@ class GroupTime {
     if (timekeeping_) return &*timekeeping_;
     return clock_leads_.has_timekeeping() ? &clock_leads_.timekeeping() : nullptr;
   }
+  // The same for the home of this term, if it can tell that no older program has led meanwhile.
+  const pb::Timekeeping* timekeeping_in(uint64_t term) const {
+    const bool is_unbroken = clock_leads_.has_unlowered() && term <= clock_leads_.term() + 1;
+    return !timekeeping_ && is_unbroken ? &clock_leads_.unlowered() : timekeeping();
+  }
   // Whether every program that may lead the group goes by `timekeeping`.
   bool binds_every_home() const { return timekeeping_.has_value(); }
   void set_timekeeping(const pb::Timekeeping& timekeeping) { timekeeping_ = timekeeping; }
