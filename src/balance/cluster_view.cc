@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/probes.h"
+#include "tree/node.h"
 
 namespace roamtree::balance {
 namespace {
@@ -32,6 +33,7 @@ void ClusterView::hear(const pb::Report& report, const pb::Directory& directory,
             .stolen = std::clamp(sane(report.stolen()), stolen_before, 1.0F),
             .replica_capacity = report.replica_capacity(),
             .reported_at = now};
+  if (report.has_free_bytes()) server.free_bytes = report.free_bytes();
   alive_at_[from] = now;
   for (const pb::Silence& silence : report.silences()) {
     if (missed_since_.size() >= kMaxServers) break;
@@ -57,10 +59,54 @@ void ClusterView::advance(const pb::Directory& directory, Instant now) {
     RT_REACHED("planner: the planner was away, and starts its count of silence again");
     listening_since_ = now;
     missed_since_.clear();
+    silent_since_.clear();
   }
   now_ = now;
+  if (std::ssize(groups_) > directory.groups_size()) {
+    absl::erase_if(
+        groups_, [&](const auto& entry) { return find_group(directory, entry.first) == nullptr; });
+  }
   absl::erase_if(present_,
                  [&](const auto& entry) { return now - entry.second.reported_at > freshness(); });
+  await_returning_domains(directory);
+}
+
+// A server that keeps restarting puts nothing off for long. It is silent only briefly, and since a
+// later time than the others, whose count has just begun at more than `freshness` ago.
+void ClusterView::await_returning_domains(const pb::Directory& directory) {
+  const absl::btree_map<PeerId, Instant> before = std::exchange(silent_since_, {});
+  for (const pb::Directory::Server& listed : directory.servers()) {
+    const PeerId server = server_id(listed.address());
+    if (!is_heard(server)) silent_since_[server] = now_ - silence_of(server);
+  }
+  FailureDomains domains;
+  for (const auto& [returned, left_at] : before) {
+    const auto is_its = [server = returned](const auto& group) { return names(group, server); };
+    if (!is_heard(returned) || std::ranges::none_of(directory.groups(), is_its)) continue;
+    if (domains.empty()) domains = failure_domains(directory);
+    const bool was_lost = now_ - left_at >= settings_.repair_after;
+    for (auto& [server, since] : silent_since_) {
+      if (domains.at(server) != domains.at(returned)) continue;
+      if (!was_lost && left_at > since + freshness()) continue;
+      RT_REACHED("planner: a server was awaited, since its neighbour had returned");
+      alive_at_[server] = since = std::max(since, now_ - freshness() - period_);
+    }
+  }
+}
+
+DiskReports ClusterView::disks() const {
+  // No sum of such figures overflows, whatever a report says.
+  constexpr uint64_t kMostBytes = uint64_t{1} << 46;
+  DiskReports disks;
+  for (const auto& [id, server] : present_) {
+    if (!server.free_bytes) continue;
+    disks.free_bytes[id] = static_cast<int64_t>(std::min(*server.free_bytes, kMostBytes));
+  }
+  for (const auto& [id, group] : groups_) {
+    const uint64_t bytes = group.report.pages() * tree::kPageBytes;
+    disks.replica_bytes[id] = static_cast<int64_t>(std::min(bytes, kMostBytes));
+  }
+  return disks;
 }
 
 Capacities ClusterView::capacities() const {
@@ -102,8 +148,9 @@ const ClusterView::Group* ClusterView::led(GroupId id) const {
 
 bool ClusterView::is_open_to_moves(const pb::Directory::Group& group) const {
   const Group* heard = led(GroupId{group.id()});
-  return GroupId{group.id()} != kTopGroup && group.founded() && group.leaving().empty() &&
-         heard != nullptr && is_present(heard->leader) && heard->report.voters_size() != 1;
+  return GroupId{group.id()} != kTopGroup && group.founded() && !group.retiring() &&
+         group.leaving().empty() && heard != nullptr && is_present(heard->leader) &&
+         heard->report.voters_size() != 1;
 }
 
 const ClusterView::Group* ClusterView::last_heard(GroupId id) const {

@@ -3,6 +3,9 @@
 // A server's silence is counted only while some planner was there to listen. The count passes from
 // one planner to the next by way of the members of group 0 (pb::Silence). Otherwise, restarting
 // the planner's server every so often would put repair off for good.
+//
+// When a server returns, the count starts again for the others of its zone or machine that went
+// with it. They are likely to follow with their disks, and catching up costs far less than copying.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -27,6 +30,7 @@ class ClusterView {
     // As in StolenShares. It rises at once, and falls slowly.
     float stolen = 0;
     uint32_t replica_capacity = 0;
+    std::optional<uint64_t> free_bytes;
     Instant reported_at{};
   };
   struct Group {
@@ -52,6 +56,7 @@ class ClusterView {
   const absl::btree_map<PeerId, Server>& present() const { return present_; }
   bool is_present(PeerId server) const { return present_.contains(server); }
   Capacities capacities() const;
+  DiskReports disks() const;
   StolenShares stolen_shares() const;
   // How long it is since the server reported, or since a leader said that the server was keeping
   // up.
@@ -62,13 +67,14 @@ class ClusterView {
   // Null unless the group has a leader that reported lately.
   const Group* led(GroupId group) const;
   // Whether keys may be sent to the group. One that is copying itself to a new member has enough to
-  // do, and one with a single voter, as after a rescue, would refuse them.
+  // do. One that is retiring, or has a single voter, as after a rescue, would refuse them.
   bool is_open_to_moves(const pb::Directory::Group& group) const;
   // The last report, however old; null if there was none.
   const Group* last_heard(GroupId group) const;
 
  private:
   Duration freshness() const { return period_ * settings_.missed_reports; }
+  void await_returning_domains(const pb::Directory& directory);
 
   const Settings& settings_;
   Instant now_;
@@ -78,6 +84,8 @@ class ClusterView {
   absl::btree_map<PeerId, Instant> alive_at_;
   // Since when a server would have been silent, if all the listening had been in one stretch.
   absl::btree_map<PeerId, Instant> missed_since_;
+  // The listed servers that were not heard at the last call of `advance`, and since when.
+  absl::btree_map<PeerId, Instant> silent_since_;
   absl::btree_map<GroupId, Group> groups_;
 };
 

@@ -7,7 +7,9 @@
 #include <tuple>
 
 #include "balance/leaders.h"
+#include "balance/replica_sets.h"
 #include "base/check.h"
+#include "tree/changes.h"
 
 namespace roamtree::balance {
 namespace {
@@ -18,6 +20,9 @@ namespace {
 constexpr int kMostShares = 3;
 // New groups fill it no further than this, which leaves room for repairs.
 constexpr int kMostSharesByGrowth = 2;
+
+// A group's number is part of its nodes' IDs, and is never used again.
+constexpr uint32_t kLastGroup = (uint32_t{1} << (64 - tree::Counters::kSerialBits)) - 1;
 
 bool anybody(PeerId /*server*/) { return true; }
 
@@ -38,6 +43,20 @@ void deal(std::vector<pb::Directory::Server>& servers, Domain domain) {
   }
   servers.clear();
   for (auto& [place, server] : hands) servers.push_back(std::move(server));
+}
+
+// A machine is in one zone, whatever its later servers say.
+std::map<std::string_view, std::string_view> zones_of_machines(const pb::Directory& directory) {
+  std::map<std::string_view, std::string_view> zone_of;
+  for (const pb::Directory::Server& listed : directory.servers()) {
+    std::string_view& zone = zone_of[listed.machine()];
+    if (zone.empty()) zone = listed.zone();
+  }
+  return zone_of;
+}
+
+void erase(google::protobuf::RepeatedField<uint64_t>& servers, PeerId server) {
+  servers.erase(std::remove(servers.begin(), servers.end(), raw(server)), servers.end());
 }
 
 }  // namespace
@@ -78,8 +97,9 @@ bool is_well_formed(const pb::Directory& directory) {
   int64_t previous = -1;
   for (const pb::Directory::Group& group : directory.groups()) {
     const std::set<uint64_t> members(group.members().begin(), group.members().end());
-    if (group.id() <= previous || group.members_size() != replicas_per_group(directory) ||
-        std::ssize(members) != group.members_size() || !std::ranges::all_of(members, is_listed) ||
+    if (group.id() <= previous || group.members_size() < kUsualReplicas ||
+        group.members_size() > kMostReplicas || std::ssize(members) != group.members_size() ||
+        !std::ranges::all_of(members, is_listed) ||
         !std::ranges::all_of(group.leaving(), is_listed)) {
       return false;
     }
@@ -107,8 +127,8 @@ int count_machines(const pb::Directory& directory) {
 // A new cluster's layout is grown from nothing by the same rules that will maintain it, but without
 // waiting for replicas to be copied.
 pb::Directory found_cluster(uint64_t cluster, std::vector<pb::Directory::Server> servers,
-                            size_t groups_per_server) {
-  // Neighbours in this order are apart, so they fall into teams of three with nobody left over.
+                            size_t groups_per_server, int replicas) {
+  // Neighbours in this order are apart, so they fall into teams with nobody left over.
   std::ranges::sort(servers, {}, &pb::Directory::Server::address);
   deal(servers, &pb::Directory::Server::machine);
   deal(servers, &pb::Directory::Server::zone);
@@ -116,6 +136,7 @@ pb::Directory found_cluster(uint64_t cluster, std::vector<pb::Directory::Server>
   pb::Directory directory;
   directory.set_cluster(cluster);
   directory.set_version(1);
+  if (replicas != kUsualReplicas) directory.set_replicas(replicas);
   directory.mutable_servers()->Assign(servers.begin(), servers.end());
   RT_CHECK(count_machines(directory) >= replicas_per_group(directory));
   directory.set_feature_level(
@@ -135,6 +156,15 @@ pb::Directory found_cluster(uint64_t cluster, std::vector<pb::Directory::Server>
       }
     }
   }
+  for (bool swapped = true; std::exchange(swapped, false);) {
+    for (const Swap& swap : gather_replica_sets(directory, layout)) {
+      for (const Layout::Move& move : swap) {
+        layout.apply(move);
+        move.group->clear_leaving();
+      }
+      swapped = true;
+    }
+  }
   choose_leaders(directory, [&](const auto& group) { return layout.is_at_rest(group); });
   for (pb::Directory::Group& group : *directory.mutable_groups()) group.set_founded(false);
 
@@ -147,25 +177,28 @@ pb::Directory found_cluster(uint64_t cluster, std::vector<pb::Directory::Server>
   return directory;
 }
 
-FailureDomains failure_domains(const pb::Directory& directory) {
-  // A machine is in one zone, whatever its later servers say.
-  std::map<std::string_view, std::string_view> zone_of;
+bool has_zones_for(const pb::Directory& directory, int replicas) {
+  const auto zone_of = zones_of_machines(directory);
+  std::map<std::string_view, std::set<std::string_view>> machines_in;
   for (const pb::Directory::Server& listed : directory.servers()) {
-    std::string_view& zone = zone_of[listed.machine()];
-    if (zone.empty()) zone = listed.zone();
+    if (!listed.draining()) machines_in[zone_of.at(listed.machine())].insert(listed.machine());
   }
-  // A zone that has gone dark still counts: doubling up in another is the operator's decision.
-  std::set<std::string_view> zones;
-  for (const pb::Directory::Server& listed : directory.servers()) {
-    if (!listed.draining()) zones.insert(zone_of[listed.machine()]);
+  machines_in.erase("");
+  int64_t places = 0;
+  for (const auto& [zone, machines] : machines_in) {
+    places += std::min<int64_t>(std::ssize(machines), replicas / 2);
   }
-  zones.erase("");
+  return places >= replicas;
+}
 
+FailureDomains failure_domains(const pb::Directory& directory) {
+  const auto zone_of = zones_of_machines(directory);
+  // A zone that has gone dark still counts: doubling up in another is the operator's decision.
+  const bool zones_count = has_zones_for(directory, replicas_per_group(directory));
   std::map<std::pair<std::string_view, std::string_view>, int> numbers;
   FailureDomains domains;
   for (const pb::Directory::Server& listed : directory.servers()) {
-    const std::string_view zone =
-        std::ssize(zones) >= replicas_per_group(directory) ? zone_of[listed.machine()] : "";
+    const std::string_view zone = zones_count ? zone_of.at(listed.machine()) : "";
     const std::string_view machine = zone.empty() ? std::string_view(listed.machine()) : "";
     domains[server_id(listed.address())] =
         numbers.emplace(std::pair(zone, machine), numbers.size()).first->second;
@@ -174,13 +207,17 @@ FailureDomains failure_domains(const pb::Directory& directory) {
 }
 
 Layout::Layout(pb::Directory& directory, size_t groups_per_server, Filter present,
-               const Capacities& capacities)
-    : directory_(directory), groups_per_server_(static_cast<int>(groups_per_server)) {
+               const Capacities& capacities, const DiskReports& disks)
+    : directory_(directory),
+      groups_per_server_(static_cast<int>(groups_per_server)),
+      disk_use_(directory, disks) {
   const FailureDomains domains = failure_domains(directory);
+  absl::flat_hash_map<std::string_view, int> machines;
   for (const pb::Directory::Server& listed : directory.servers()) {
     const PeerId id = server_id(listed.address());
     Server& server = servers_[id];
     server.domain = domains.at(id);
+    server.machine = machines.emplace(listed.machine(), machines.size()).first->second;
     server.draining = listed.draining();
     server.present = present(id);
     server.usable = server.present && !server.draining;
@@ -192,7 +229,8 @@ Layout::Layout(pb::Directory& directory, size_t groups_per_server, Filter presen
 
 bool Layout::has_memory_for(PeerId id, int more_replicas) const {
   const Server& server = servers_.at(id);
-  return server.capacity == 0 || server.replicas + more_replicas <= int64_t{server.capacity};
+  return server.capacity == 0 ||
+         server.replicas + server.retiring + more_replicas <= int64_t{server.capacity};
 }
 
 bool Layout::is_overfull(PeerId server) const {
@@ -220,7 +258,8 @@ int Layout::most_replicas_in_place_of(const pb::Directory::Group& group, PeerId 
   int up = 0;
   int lost = 0;
   for (const auto& [id, server] : servers_) {
-    if (id != member && ((!server.usable && server.replicas == 0) || !can_join(id, others)))
+    if (id != member &&
+        ((!server.usable && server.replicas == 0) || !can_join(id, others, group.members_size())))
       continue;
     servers++;
     replicas += server.replicas;
@@ -248,18 +287,17 @@ PeerId Layout::successor_of(const pb::Directory::Group& group, PeerId member, Fi
                             bool must_move) const {
   const bool is_exempt = must_move || GroupId{group.id()} == kTopGroup;
   const int most = most_replicas_in_place_of(group, member);
-  return best_host(members_except(group, member), 1, [&](PeerId server) {
+  const Need need{.size = group.members_size(), .bytes = disk_use_.bytes_of(group)};
+  return best_host(members_except(group, member), need, [&](PeerId server) {
     const bool has_room = replicas_on(server) < most && has_memory_for(server, 1);
     return server != member && (is_exempt || has_room) && free(server);
   });
 }
 
 bool Layout::is_misplaced(const pb::Directory::Group& group, PeerId member) const {
-  for (const uint64_t earlier : group.members()) {
-    if (PeerId{earlier} == member) break;
-    if (!are_apart(PeerId{earlier}, member)) return true;
-  }
-  return false;
+  Members earlier = members_of(group);
+  earlier.erase(std::ranges::find(earlier, member), earlier.end());
+  return !can_join(member, earlier, group.members_size());
 }
 
 std::optional<Layout::Move> Layout::move_from(pb::Directory::Group& group, PeerId member,
@@ -280,7 +318,8 @@ std::optional<Layout::Move> Layout::move_to(PeerId taker) const {
       const Server& from = servers_.at(giver);
       if (from.replicas < to.replicas + 2 || !is_at_rest(group)) continue;
       const Members others = members_except(group, giver);
-      if (!can_join(taker, others)) continue;
+      if (!can_join(taker, others, group.members_size())) continue;
+      if (!disk_use_.can_spare(taker, disk_use_.bytes_of(group))) continue;
       // Prefer the group whose other members share the fewest groups with the giver. That undoes a
       // repair, when the server that was replaced returns.
       const bool hands_over_lead = member == group.members(0);
@@ -295,22 +334,84 @@ std::optional<Layout::Move> Layout::move_to(PeerId taker) const {
   return best;
 }
 
+std::optional<Layout::Move> Layout::move_off_disk(PeerId giver, Filter free) const {
+  std::optional<Move> best;
+  int64_t most_bytes = 0;
+  for (pb::Directory::Group& group : *directory_.mutable_groups()) {
+    if (!names(group, giver) || !is_at_rest(group)) continue;
+    const int64_t bytes = disk_use_.bytes_of(group);
+    if (bytes <= most_bytes) continue;
+    const auto move = move_from(group, giver, [&](PeerId taker) {
+      return disk_use_.is_worth_moving(bytes, giver, taker) && free(taker);
+    });
+    if (!move) continue;
+    best = move;
+    most_bytes = bytes;
+  }
+  return best;
+}
+
+Members Layout::newcomers_for(const pb::Directory::Group& group) const {
+  const Need need{.size = replicas_per_group(directory_), .bytes = disk_use_.bytes_of(group)};
+  const int most = kMostShares * share_or_mean();
+  Members members = members_of(group);
+  while (std::ssize(members) < need.size) {
+    members.push_back(best_host(members, need, [&](PeerId server) {
+      return GroupId{group.id()} == kTopGroup ||
+             (replicas_on(server) < most && has_memory_for(server, 1));
+    }));
+    if (members.back() == kNobody) return {};
+  }
+  return {members.begin() + group.members_size(), members.end()};
+}
+
+Members Layout::surplus_of(const pb::Directory::Group& group) const {
+  Members members = members_of(group);
+  Members surplus;
+  while (std::ssize(members) > replicas_per_group(directory_)) {
+    surplus.push_back(std::ranges::max(members, {}, [&](PeerId member) {
+      const Server& server = servers_.at(member);
+      return std::tuple(!server.present, count_in_domain_of(member, members), server.draining,
+                        server.replicas, member != members.front());
+    }));
+    std::erase(members, surplus.back());
+  }
+  return surplus;
+}
+
+void Layout::resize(pb::Directory::Group& group, const Members& newcomers, const Members& surplus) {
+  count(group, -1);
+  for (const PeerId server : newcomers) {
+    group.add_members(raw(server));
+    erase(*group.mutable_leaving(), server);
+    disk_use_.add(server, disk_use_.bytes_of(group));
+  }
+  for (const PeerId server : surplus) {
+    group.add_leaving(raw(server));
+    erase(*group.mutable_members(), server);
+    disk_use_.add(server, -disk_use_.bytes_of(group));
+  }
+  count(group, +1);
+}
+
 void Layout::apply(const Move& move) {
   pb::Directory::Group& group = *move.group;
   count(group, -1);
   std::ranges::replace(*group.mutable_members(), raw(move.from), raw(move.to));
-  auto& leaving = *group.mutable_leaving();
-  leaving.erase(std::remove(leaving.begin(), leaving.end(), raw(move.to)), leaving.end());
-  leaving.Add(raw(move.from));
+  erase(*group.mutable_leaving(), move.to);
+  group.add_leaving(raw(move.from));
+  disk_use_.add(move.to, disk_use_.bytes_of(group));
+  disk_use_.add(move.from, -disk_use_.bytes_of(group));
   count(group, +1);
 }
 
 void Layout::grow() {
   const auto& groups = directory_.groups();
-  const auto held = std::ranges::count_if(
-      groups, [](const auto& group) { return GroupId{group.id()} != kTopGroup; });
+  const auto held = std::ranges::count_if(groups, [](const auto& group) {
+    return GroupId{group.id()} != kTopGroup && !group.retiring();
+  });
   int missing = groups_per_server_ * static_cast<int>(usable_.size()) - static_cast<int>(held);
-  if (missing <= 0) return;
+  if (missing <= 0 || directory_.last_group() + missing > kLastGroup) return;
   // A new server may be meant to take the place of one that is absent or draining.
   std::map<int, int> awaited_by_domain;
   for (const auto& [id, server] : servers_) {
@@ -330,7 +431,7 @@ void Layout::grow() {
     })};
     if (!has_room(members.front())) return;
     while (std::ssize(members) < replicas_per_group(directory_)) {
-      members.push_back(best_host(members, batch, has_room));
+      members.push_back(best_host(members, {replicas_per_group(directory_), batch}, has_room));
       if (members.back() == kNobody) return;
     }
     for (int made = 0; made < batch; made++) {
@@ -344,12 +445,16 @@ void Layout::grow() {
   }
 }
 
-bool Layout::are_apart(PeerId a, PeerId b) const {
-  return servers_.at(a).domain != servers_.at(b).domain;
+int Layout::count_in_domain_of(PeerId server, const Members& members) const {
+  const auto is_neighbour = [&](PeerId each) { return domain_of(each) == domain_of(server); };
+  return static_cast<int>(std::ranges::count_if(members, is_neighbour));
 }
 
-bool Layout::can_join(PeerId server, const Members& others) const {
-  return std::ranges::all_of(others, [&](PeerId other) { return are_apart(server, other); });
+bool Layout::can_join(PeerId server, const Members& others, int size) const {
+  const auto machine_of = [&](PeerId each) { return servers_.at(each).machine; };
+  const int neighbours = count_in_domain_of(server, others);
+  return neighbours == 0 ||
+         (neighbours < size / 2 && std::ranges::count(others, machine_of(server), machine_of) == 0);
 }
 
 int Layout::ties_between(PeerId server, const Members& others) const {
@@ -363,17 +468,20 @@ int Layout::ties_between(PeerId server, const Members& others) const {
 
 bool Layout::is_at_rest(const pb::Directory::Group& group) const {
   const auto usable = [&](uint64_t member) { return servers_.at(PeerId{member}).usable; };
-  return group.founded() && group.leaving().empty() && std::ranges::all_of(group.members(), usable);
+  return group.founded() && !group.retiring() && group.leaving().empty() &&
+         std::ranges::all_of(group.members(), usable);
 }
 
-PeerId Layout::best_host(const Members& others, int count, Filter free) const {
+PeerId Layout::best_host(const Members& others, Need need, Filter free) const {
   const int share = replicas_per_group(directory_) * groups_per_server_;
   PeerId best = kNobody;
-  std::tuple<int, int, int> best_cost;
+  std::tuple<bool, bool, int, int, int> best_cost;
   for (const PeerId server : usable_) {
-    if (!can_join(server, others) || !free(server)) continue;
-    const int held = replicas_on(server);
-    const std::tuple cost(std::max(0, held + count - share), -ties_between(server, others), held);
+    if (!can_join(server, others, need.size) || !free(server)) continue;
+    const int held = replicas_on(server) + servers_.at(server).retiring;
+    const std::tuple cost(
+        !disk_use_.fits(server, need.bytes), disk_use_.is_tight(server, need.bytes),
+        std::max(0, replicas_on(server) + need.count - share), -ties_between(server, others), held);
     if (best != kNobody && cost >= best_cost) continue;
     best = server;
     best_cost = cost;
@@ -383,6 +491,10 @@ PeerId Layout::best_host(const Members& others, int count, Filter free) const {
 
 void Layout::count(const pb::Directory::Group& group, int sign) {
   if (GroupId{group.id()} == kTopGroup) return;
+  if (group.retiring()) {
+    for (const uint64_t member : group.members()) servers_.at(PeerId{member}).retiring += sign;
+    return;
+  }
   servers_.at(PeerId{group.members(0)}).leads += sign;
   for (const uint64_t member : group.members()) {
     Server& server = servers_.at(PeerId{member});

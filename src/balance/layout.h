@@ -1,11 +1,14 @@
 // Which servers hold which groups: a directory, indexed for choosing and open to edits.
 //
-// Every choice weighs the same things in the same order: replicas of a group stay apart; servers
-// hold equally many; and a server has few distinct peers, so that its replication batches well.
-// Where zones are very unequal, the first of those would give a few servers every group. So a
-// server that holds three times its share, or all that it has memory for, is *full*, and is given
-// no more, and the cluster has fewer groups. Group 0 holds no records and counts toward nobody's
-// share. See journal/placement.md.
+// Every choice weighs the same things in the same order: replicas of a group stay apart; they go
+// where a disk has room; servers hold equally many; and a server has few distinct peers, so that
+// its replication batches well. *Apart* means that no machine has two members of a group, and no
+// zone a majority: three members are in three zones, and five may be 2-2-1.
+//
+// Where zones are very unequal, that would give a few servers every group. So a server that holds
+// three times its share, or all that it has memory for, is *full*, and is given no more, and the
+// cluster has fewer groups. Group 0 holds no records and counts toward nobody's share, nor does a
+// group that is retiring. See journal/placement.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -14,6 +17,7 @@
 #include <optional>
 #include <vector>
 
+#include "balance/disk_use.h"
 #include "base/ids.h"
 #include "proto/cluster.pb.h"
 
@@ -23,7 +27,7 @@ namespace roamtree::balance {
 inline constexpr int kUsualReplicas = 3;
 inline constexpr int kMostReplicas = 5;
 // How many members each of this cluster's groups should have. After a change of that number, a
-// group has any from kUsualReplicas to kMostReplicas for a while.
+// group keeps the old one until its turn comes.
 inline int replicas_per_group(const pb::Directory& directory) {
   return directory.replicas() == kMostReplicas ? kMostReplicas : kUsualReplicas;
 }
@@ -43,14 +47,18 @@ bool is_well_formed(const pb::Directory& directory);
 // How many machines have a server that is not draining.
 int count_machines(const pb::Directory& directory);
 
-// Numbers each server's failure domain: its zone if at least three zones have a server that is not
-// draining, and otherwise its machine.
+// Whether the servers that are not draining could hold a group of this size with no majority in any
+// zone. That takes three zones, and for five members a second machine in two of them.
+bool has_zones_for(const pb::Directory& directory, int replicas);
+
+// Numbers each server's failure domain: its zone if the cluster has zones for its groups, and
+// otherwise its machine.
 using FailureDomains = absl::flat_hash_map<PeerId, int>;
 FailureDomains failure_domains(const pb::Directory& directory);
 
-// The directory of a new cluster, whose servers must span kUsualReplicas machines.
+// The directory of a new cluster, whose servers must span `replicas` machines.
 pb::Directory found_cluster(uint64_t cluster, std::vector<pb::Directory::Server> servers,
-                            size_t groups_per_server);
+                            size_t groups_per_server, int replicas = kUsualReplicas);
 
 // What a rescue revives group 0 with. The lost servers may have founded groups that no other has
 // heard of, and must not take new groups for those if they return, so some IDs are skipped.
@@ -70,19 +78,24 @@ class Layout {
 
   // Edits go straight into `directory`. Only servers that are `present` are given anything.
   Layout(pb::Directory& directory, size_t groups_per_server, Filter present,
-         const Capacities& capacities = {});
+         const Capacities& capacities = {}, const DiskReports& disks = {});
 
   int replicas_on(PeerId server) const { return servers_.at(server).replicas; }
+  int domain_of(PeerId server) const { return servers_.at(server).domain; }
   bool is_draining(PeerId server) const { return servers_.at(server).draining; }
   bool has_memory_for(PeerId server, int more_replicas) const;
+  const DiskUse& disk_use() const { return disk_use_; }
   // Whether the server holds over three times its share, or more than it has memory for.
   bool is_overfull(PeerId server) const;
   // The servers that are present and not draining, those with the fewest replicas first.
   std::vector<PeerId> emptiest_first() const;
 
-  // Whether the group is founded, is not changing its members, and has only usable ones.
+  // Whether the group is founded, is neither retiring nor changing its members, and has only usable
+  // ones.
   bool is_at_rest(const pb::Directory::Group& group) const;
-  // Whether a member shares its machine or zone with one that comes before it.
+  // Whether the server is apart from these members of a group that is to have `size` in all.
+  bool can_join(PeerId server, const Members& others, int size) const;
+  // Whether a member is not apart from those that come before it.
   bool is_misplaced(const pb::Directory::Group& group, PeerId member) const;
   // The best of the `free` servers to take over a member's replica. That is never one which is
   // full, unless the group `must_move`.
@@ -93,9 +106,16 @@ class Layout {
   // The best replica for `taker` to take from a server that holds at least two more. The caller
   // checks that it has the memory.
   std::optional<Move> move_to(PeerId taker) const;
+  // The move by which a server whose disk is tight makes room, if a `free` one has far more.
+  std::optional<Move> move_off_disk(PeerId giver, Filter free) const;
+  // The best servers to bring a group up to the directory's size: all of them, or none.
+  Members newcomers_for(const pb::Directory::Group& group) const;
+  // The members that a group above that size can best do without.
+  Members surplus_of(const pb::Directory::Group& group) const;
 
   // The old member stays on as `leaving`; the new one takes its place in the order.
   void apply(const Move& move);
+  void resize(pb::Directory::Group& group, const Members& newcomers, const Members& surplus);
   // Adds groups until there are `groups_per_server` for each usable server, or until another
   // would leave some server too little room for repairs.
   void grow();
@@ -104,12 +124,15 @@ class Layout {
   struct Server {
     // As in FailureDomains.
     int domain = 0;
+    int machine = 0;
     bool draining = false;
     bool present = false;
     bool usable = false;
     // As in Capacities.
     uint32_t capacity = 0;
     int replicas = 0;
+    // Its replicas of retiring groups, which are not among the others.
+    int retiring = 0;
     int leads = 0;
     // How many groups it shares with each peer.
     absl::flat_hash_map<PeerId, int> ties;
@@ -120,16 +143,22 @@ class Layout {
   // The server for `move_from`, or kNobody.
   PeerId successor_of(const pb::Directory::Group& group, PeerId member, Filter free,
                       bool must_move) const;
-  bool are_apart(PeerId a, PeerId b) const;
-  bool can_join(PeerId server, const Members& others) const;
+  int count_in_domain_of(PeerId server, const Members& members) const;
   int ties_between(PeerId server, const Members& others) const;
-  // The best server to hold `count` more replicas beside `others`, or kNobody.
-  PeerId best_host(const Members& others, int count, Filter free) const;
+  // What a server is wanted for: so many replicas, of groups of this size and this many bytes.
+  struct Need {
+    int size = 0;
+    int count = 1;
+    int64_t bytes = 0;
+  };
+  // The best server to hold those beside `others`, or kNobody.
+  PeerId best_host(const Members& others, Need need, Filter free) const;
   // Counts a group in (+1) or out (-1).
   void count(const pb::Directory::Group& group, int sign);
 
   pb::Directory& directory_;
   const int groups_per_server_;
+  DiskUse disk_use_;
   absl::flat_hash_map<PeerId, Server> servers_;
   // In the directory's order, which breaks ties.
   std::vector<PeerId> usable_;

@@ -1,11 +1,10 @@
 #include "balance/planner.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <map>
 
 #include "balance/leaders.h"
+#include "balance/replica_sets.h"
 #include "base/era.h"
 #include "base/features.h"
 #include "base/probes.h"
@@ -14,57 +13,6 @@
 
 namespace roamtree::balance {
 namespace {
-
-// Whether the live servers could take over from all the live ones that are draining, without any
-// becoming more than full.
-bool has_room_for_drains(pb::Directory directory, const std::set<PeerId>& dead,
-                         const Capacities& capacities, const Settings& settings) {
-  const auto is_live = [&](PeerId server) { return !dead.contains(server); };
-  Layout layout(directory, settings.groups_per_server, is_live, capacities);
-  for (pb::Directory::Group& group : *directory.mutable_groups()) {
-    for (const PeerId member : members_of(group)) {
-      if (!layout.is_draining(member) || !is_live(member)) continue;
-      if (layout.lacks_room_for(group, member)) return false;
-      if (const auto move = layout.move_from(group, member, is_live)) layout.apply(*move);
-    }
-  }
-  return true;
-}
-
-// Why a server cannot be drained, or "". The `dead` servers are listed, but will take no replica.
-std::string objection_to_drain(const std::string& address, pb::Directory directory,
-                               const std::set<PeerId>& dead, const Capacities& capacities,
-                               const Settings& settings) {
-  const auto count_live_machines = [&] {
-    std::set<std::string_view> machines;
-    for (const pb::Directory::Server& each : directory.servers()) {
-      if (!each.draining() && !dead.contains(server_id(each.address())))
-        machines.insert(each.machine());
-    }
-    return static_cast<int>(machines.size());
-  };
-  auto& servers = *directory.mutable_servers();
-  const auto server = std::ranges::find(servers, address, &pb::Directory::Server::address);
-  if (server == servers.end()) {
-    return fmt::format("{} is not in this cluster; give an address that `roamtree status` lists.",
-                       address);
-  }
-  // A drain that takes no live machine away, such as that of a dead server, makes nothing worse.
-  const int needed = std::min(count_live_machines(), replicas_per_group(directory));
-  const bool needs_room = !server->draining() && !dead.contains(server_id(address));
-  server->set_draining(true);
-  if (count_machines(directory) < replicas_per_group(directory) || count_live_machines() < needed) {
-    return fmt::format("Draining {} would leave fewer than three machines; add a server first.",
-                       address);
-  }
-  if (!needs_room || has_room_for_drains(directory, dead, capacities, settings)) return "";
-  return fmt::format(
-      "Draining {} would give the servers that can take its place over three times their share of "
-      "replicas, or more than they have memory for. Add a server to its zone first. To give up the "
-      "whole zone, stop its servers and "
-      "then drain them.",
-      address);
-}
 
 std::set<PeerId> holders(const pb::Directory& directory) {
   std::set<PeerId> holding;
@@ -110,52 +58,11 @@ void erase_where(Repeated& items, Predicate unwanted) {
 
 }  // namespace
 
-// Counts the replicas that are being copied to new members. Each server may send, and receive, only
-// a few at once.
-class Planner::Transfers {
- public:
-  Transfers(const Settings& settings, const ClusterView& cluster_view, const StallDetector& stalls,
-            const pb::Directory& directory)
-      : settings_(settings), cluster_view_(cluster_view) {
-    for (const pb::Directory::Group& group : directory.groups()) {
-      const ClusterView::Group* led = cluster_view.led(GroupId{group.id()});
-      if (led == nullptr || group.leaving().empty()) continue;
-      for (const PeerId member : members_of(group)) {
-        // A newcomer may have its copy long before it can be given a vote.
-        const bool has_copy = std::ranges::count(led->report.voters(), raw(member)) != 0 ||
-                              std::ranges::count(led->report.in_step(), raw(member)) != 0;
-        // A copy that has stalled must not use up the room that its own replacement needs.
-        if (stalls.must_replace(GroupId{group.id()}, member)) continue;
-        if (!has_copy && cluster_view.is_present(member)) begin(group, member);
-      }
-    }
-  }
-
-  // Only a leader can change its group's members, so a group without one is left as it is.
-  bool can_send(const pb::Directory::Group& group) {
-    const ClusterView::Group* led = cluster_view_.led(GroupId{group.id()});
-    return group.founded() && led != nullptr && sending_[led->leader] < settings_.copies_out;
-  }
-  bool can_receive(PeerId server) const {
-    const auto receiving = receiving_.find(server);
-    return receiving == receiving_.end() || receiving->second < settings_.copies_in;
-  }
-  void begin(const pb::Directory::Group& group, PeerId target) {
-    sending_[cluster_view_.led(GroupId{group.id()})->leader]++;
-    receiving_[target]++;
-  }
-
- private:
-  const Settings& settings_;
-  const ClusterView& cluster_view_;
-  std::map<PeerId, int> sending_;
-  std::map<PeerId, int> receiving_;
-};
-
 Planner::Planner(const Settings& settings, Random& random, Instant now)
     : settings_(settings),
       cluster_view_(settings, now),
-      data_balancer_(settings, cluster_view_, random) {}
+      data_balancer_(settings, cluster_view_, random),
+      calm_since_(now) {}
 
 pb::PlannerAdvice Planner::hear(const pb::Report& report, const pb::Directory& directory,
                                 Instant now) {
@@ -176,9 +83,7 @@ pb::PlannerAdvice Planner::hear(const pb::Report& report, const pb::Directory& d
 
 pb::Verdict Planner::drain(const std::string& address, const pb::Directory& directory) {
   pb::Verdict verdict;
-  verdict.set_reason(objection_to_drain(address, directory,
-                                        find_dead(directory, cluster_view_, settings_),
-                                        cluster_view_.capacities(), settings_));
+  verdict.set_reason(objection_to_drain(address, directory, resources(directory)));
   if (!verdict.reason().empty()) {
     verdict.set_kind(pb::Verdict::REFUSED);
   } else if (find_server(directory, server_id(address))->draining()) {
@@ -190,6 +95,25 @@ pb::Verdict Planner::drain(const std::string& address, const pb::Directory& dire
   return verdict;
 }
 
+pb::Verdict Planner::set_replicas(int replicas, const pb::Directory& directory) {
+  pb::Verdict verdict;
+  verdict.set_reason(objection_to_replicas(replicas, directory, resources(directory)));
+  if (!verdict.reason().empty()) {
+    verdict.set_kind(pb::Verdict::REFUSED);
+  } else if (replicas == replicas_per_group(directory)) {
+    wanted_replicas_.reset();
+    verdict.set_kind(pb::Verdict::DONE);
+  } else if (cluster_view_.is_complete()) {
+    wanted_replicas_ = replicas;
+  }
+  return verdict;
+}
+
+Resources Planner::resources(const pb::Directory& directory) const {
+  return {settings_.groups_per_server, find_dead(directory, cluster_view_, settings_),
+          cluster_view_.capacities(), cluster_view_.disks()};
+}
+
 std::optional<pb::Directory> Planner::plan(const pb::Directory& directory, Instant now) {
   cluster_view_.advance(directory, now);
   stalls_.update(directory);
@@ -199,7 +123,7 @@ std::optional<pb::Directory> Planner::plan(const pb::Directory& directory, Insta
   pb::Directory next = directory;
   record_progress(next);
   admit_servers(next);
-  mark_draining(next);
+  grant_requests(next);
   // Until the view is complete, a server may seem absent only because its report is on the way.
   if (cluster_view_.is_complete()) {
     raise_feature_level(next);
@@ -216,11 +140,14 @@ std::optional<pb::Directory> Planner::plan(const pb::Directory& directory, Insta
     const auto is_candidate = [&](PeerId server) {
       return can_choose ? is_trusted(server) : cluster_view_.is_present(server);
     };
-    Layout layout(next, settings_.groups_per_server, is_candidate, capacities);
+    Layout layout(next, settings_.groups_per_server, is_candidate, capacities,
+                  cluster_view_.disks());
     Transfers transfers(settings_, cluster_view_, stalls_, next);
     replace_members(next, layout, lost, transfers);
     layout.grow();
-    even_out_replicas(next, layout, transfers);
+    relieve_disks(layout, transfers);
+    if (!resize_groups(next, layout, transfers)) even_out_replicas(next, layout, transfers);
+    gather_sets(next, layout, transfers);
     choose_leaders(
         next, [&](const auto& group) { return layout.is_at_rest(group); },
         cluster_view_.stolen_shares());
@@ -283,12 +210,14 @@ void Planner::raise_feature_level(pb::Directory& next) const {
   next.set_feature_level(std::max(next.feature_level(), raw(kOldestFeatureLevel)));
 }
 
-// Each drain is judged again, in turn: two drains that are each safe may not be safe together.
-void Planner::mark_draining(pb::Directory& next) {
+// Each request is judged again, in turn: two that are each safe may not be safe together.
+void Planner::grant_requests(pb::Directory& next) {
+  const std::optional<int> replicas = std::exchange(wanted_replicas_, std::nullopt);
+  if (replicas && objection_to_replicas(*replicas, next, resources(next)).empty()) {
+    next.set_replicas(*replicas);
+  }
   for (const std::string& address : std::exchange(to_drain_, {})) {
-    const std::set<PeerId> dead = find_dead(next, cluster_view_, settings_);
-    if (!objection_to_drain(address, next, dead, cluster_view_.capacities(), settings_).empty())
-      continue;
+    if (!objection_to_drain(address, next, resources(next)).empty()) continue;
     std::ranges::find(*next.mutable_servers(), address, &pb::Directory::Server::address)
         ->set_draining(true);
   }
@@ -397,13 +326,78 @@ void Planner::replace_members(pb::Directory& next, Layout& layout, const std::se
   });
 }
 
+void Planner::relieve_disks(Layout& layout, Transfers& transfers) {
+  for (const PeerId giver : layout.emptiest_first()) {
+    if (!layout.disk_use().is_tight(giver)) continue;
+    const auto move =
+        layout.move_off_disk(giver, [&](PeerId server) { return transfers.can_receive(server); });
+    if (!move || !transfers.can_send(*move->group)) continue;
+    layout.apply(*move);
+    transfers.begin(*move->group, move->to);
+  }
+}
+
+// A group is given both its new members at once, since four voters would not survive the zone that
+// has two of them. Its leader gives them their votes when both have caught up.
+bool Planner::resize_groups(pb::Directory& next, Layout& layout, Transfers& transfers) const {
+  bool is_under_way = false;
+  for (pb::Directory::Group& group : *next.mutable_groups()) {
+    const ClusterView::Group* led = cluster_view_.led(GroupId{group.id()});
+    if (led == nullptr || !group.founded()) continue;
+    is_under_way |= is_growing(group, *led) && layout.is_at_rest(group);
+    if (group.members_size() > replicas_per_group(next)) {
+      layout.resize(group, {}, layout.surplus_of(group));
+      is_under_way = true;
+    }
+    if (group.members_size() == replicas_per_group(next) || !layout.is_at_rest(group)) continue;
+    if (is_under_way && !transfers.can_send(group)) continue;
+    const Members newcomers = layout.newcomers_for(group);
+    if (newcomers.empty()) continue;
+    is_under_way = true;
+    // The best servers are waited for. A copy on any other would only have to be moved again.
+    const auto is_free = [&](PeerId server) { return transfers.can_receive(server); };
+    if (!transfers.can_send(group) || !std::ranges::all_of(newcomers, is_free)) continue;
+    layout.resize(group, newcomers, {});
+    for (const PeerId server : newcomers) transfers.begin(group, server);
+  }
+  return is_under_way;
+}
+
+// This is the last thing that a cluster needs, so it waits until every server has been up, and no
+// replica has had to move, for a while. An operator may have more servers to add or to drain.
+void Planner::gather_sets(pb::Directory& next, Layout& layout, Transfers& transfers) {
+  const Instant now = cluster_view_.now();
+  const int64_t staying =
+      std::ranges::count(next.servers(), false, &pb::Directory::Server::draining);
+  if (transfers.has_planned_any() || std::ssize(layout.emptiest_first()) < staying) {
+    calm_since_ = now;
+  }
+  if (now - calm_since_ < settings_.repair_after || known_gathered_ == next.version()) return;
+  const auto is_whole = [&](const pb::Directory::Group& group) {
+    const ClusterView::Group* led = cluster_view_.led(GroupId{group.id()});
+    return led != nullptr && led->report.voters_size() == group.members_size();
+  };
+  if (!std::ranges::all_of(next.groups(), is_whole)) return;
+  known_gathered_ = next.version();
+  for (const Swap& swap : gather_replica_sets(next, layout)) {
+    if (!transfers.can_send(*swap.front().group) || !transfers.can_send(*swap.back().group))
+      continue;
+    for (const Layout::Move& move : swap) {
+      layout.apply(move);
+      transfers.begin(*move.group, move.to);
+    }
+  }
+}
+
 void Planner::even_out_replicas(const pb::Directory& next, Layout& layout, Transfers& transfers) {
   const std::vector<PeerId> usable = layout.emptiest_first();
   if (usable.empty()) return;
   const int most = layout.replicas_on(usable.back());
   std::vector<PeerId> takers = usable;
   std::erase_if(takers, [&](PeerId server) { return !layout.has_memory_for(server, 1); });
-  if (known_even_ == std::tuple(next.version(), usable, takers)) return;
+  // A disk may have gained room meanwhile.
+  const bool is_recent = cluster_view_.now() - found_even_at_ < settings_.repair_after;
+  if (is_recent && known_even_ == std::tuple(next.version(), usable, takers)) return;
   // Of the servers that can take a replica, only the emptiest do. Otherwise replicas would reach
   // those servers by way of others.
   std::optional<int> fewest;
@@ -418,7 +412,9 @@ void Planner::even_out_replicas(const pb::Directory& next, Layout& layout, Trans
     layout.apply(*move);
     transfers.begin(*move->group, taker);
   }
-  if (!fewest) known_even_ = {next.version(), usable, takers};
+  if (fewest) return;
+  known_even_ = {next.version(), usable, takers};
+  found_even_at_ = cluster_view_.now();
 }
 
 }  // namespace roamtree::balance

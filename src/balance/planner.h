@@ -16,9 +16,11 @@
 #include "balance/cluster_view.h"
 #include "balance/data_balancer.h"
 #include "balance/layout.h"
+#include "balance/objections.h"
 #include "balance/offers.h"
 #include "balance/settings.h"
 #include "balance/stall_detector.h"
+#include "balance/transfers.h"
 #include "base/random.h"
 
 namespace roamtree::balance {
@@ -33,24 +35,31 @@ class Planner {
   // Asks for a server to be emptied. The verdict is PENDING until a plan that marks the server as
   // draining has been logged.
   pb::Verdict drain(const std::string& address, const pb::Directory& directory);
+  // Asks for every group to have this many members. The verdict is PENDING until the directory says
+  // so, and the groups then follow in turn. The caller checks the feature level.
+  pb::Verdict set_replicas(int replicas, const pb::Directory& directory);
   // Call once a report period. Returns the next directory, if anything should change.
   std::optional<pb::Directory> plan(const pb::Directory& directory, Instant now);
 
  private:
-  class Transfers;
+  Resources resources(const pb::Directory& directory) const;
 
   // The steps of a plan, in order.
   void record_progress(pb::Directory& next) const;
   void admit_servers(pb::Directory& next) const;
   void raise_feature_level(pb::Directory& next) const;
-  void mark_draining(pb::Directory& next);
+  void grant_requests(pb::Directory& next);
   std::set<PeerId> find_lost(const pb::Directory& next) const;
   void drop_groups_that_cannot_start(pb::Directory& next);
   void forget(pb::Directory& next, const std::set<PeerId>& lost) const;
   void change_suspect_leaders(pb::Directory& next) const;
   void replace_members(pb::Directory& next, Layout& layout, const std::set<PeerId>& lost,
                        Transfers& transfers) const;
+  static void relieve_disks(Layout& layout, Transfers& transfers);
+  // Returns whether some groups are still on their way to the directory's size.
+  bool resize_groups(pb::Directory& next, Layout& layout, Transfers& transfers) const;
   void even_out_replicas(const pb::Directory& next, Layout& layout, Transfers& transfers);
+  void gather_sets(pb::Directory& next, Layout& layout, Transfers& transfers);
 
   const Settings& settings_;
   ClusterView cluster_view_;
@@ -58,12 +67,18 @@ class Planner {
   DataBalancer data_balancer_;
   Offers offers_{cluster_view_};
   std::set<std::string> to_drain_;
+  std::optional<int> wanted_replicas_;
   // Since when each group that is not founded has had all its members up, and no leader.
   std::map<GroupId, Instant> leaderless_since_;
   // The last directory version, set of present servers and set of those with memory to spare, for
   // which no move would even out the replicas. It is cached because, where zones are unequal,
   // finding that out means trying every server with every group.
   std::tuple<uint64_t, std::vector<PeerId>, std::vector<PeerId>> known_even_;
+  Instant found_even_at_{};
+  // Since when every server has been up, and replicas have moved only to make their sets fewer.
+  Instant calm_since_;
+  // The last directory version whose replica sets have been looked at.
+  uint64_t known_gathered_ = 0;
 };
 
 }  // namespace roamtree::balance

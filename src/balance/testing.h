@@ -24,14 +24,14 @@ inline std::vector<pb::Directory::Server> make_servers(int count, int per_machin
   return servers;
 }
 
+// Whether no machine or zone has over `most` members of any group.
 template <typename Domain>
-bool are_apart(const pb::Directory& directory, Domain domain) {
+bool are_apart(const pb::Directory& directory, Domain domain, int most = 1) {
   return std::ranges::all_of(directory.groups(), [&](const pb::Directory::Group& group) {
-    std::set<std::string> domains;
-    for (const PeerId member : members_of(group)) {
-      domains.insert(std::invoke(domain, *find_server(directory, member)));
-    }
-    return std::ssize(domains) == replicas_per_group(directory);
+    std::map<std::string, int> members_in;
+    return std::ranges::all_of(members_of(group), [&](PeerId member) {
+      return ++members_in[std::invoke(domain, *find_server(directory, member))] <= most;
+    });
   });
 }
 
@@ -41,6 +41,7 @@ struct Shares {
     for (const pb::Directory::Group& group : directory.groups()) {
       if (GroupId{group.id()} == kTopGroup) continue;
       const Members members = members_of(group);
+      sets.emplace(members.begin(), members.end());
       for (const PeerId member : members) {
         replicas[member]++;
         leads[member] += member == members.front();
@@ -58,6 +59,7 @@ struct Shares {
   std::map<PeerId, int> replicas;
   std::map<PeerId, int> leads;
   std::map<PeerId, std::set<PeerId>> circles;
+  std::set<std::set<PeerId>> sets;
 };
 
 // The least and the most.

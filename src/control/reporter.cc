@@ -146,6 +146,7 @@ pb::Report Reporter::compose() const {
   report.mutable_server()->set_draining(identity_.is_draining());
   report.set_directory_version(directory_.get().version());
   report.set_replica_capacity(settings_.replica_capacity);
+  report.set_free_bytes(host_.disk_room().spare_bytes());
   *report.mutable_silences() = silences_;
   const Duration age = clock_.now() - stalls_described_at_;
   if (stalls_ && !planner_advice_.has_stalls() && age < settings_.placement.probation) {

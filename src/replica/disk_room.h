@@ -55,6 +55,10 @@ class DiskRoom {
   void measure(uint64_t dirty_bytes, uint64_t log_room_bytes, Instant now);
   bool is_short() const { return is_short_ || is_full(); }
   bool is_full() const;
+  // What was free beyond the reserve, when the disk was last looked at.
+  uint64_t spare_bytes() const {
+    return space_.free_bytes - std::min(space_.free_bytes, space_.reserve_bytes());
+  }
   // Whether the log can easily spare this much.
   bool lets_rewrite(uint64_t bytes) const;
   // Whether a store may take more data, if it has `unused_bytes` beyond what it is sure to need.

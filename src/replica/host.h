@@ -49,6 +49,7 @@ class Host {
   std::vector<GroupId> groups() const;
   // Whether every replica that was on the disk at the start has been opened or discarded.
   bool has_started() const;
+  const DiskRoom& disk_room() const { return context_.room; }
   // Before any is open: the latest era that a replica of this cluster on the disk has entered.
   Era latest_era_on_disk(uint64_t cluster) const;
 
