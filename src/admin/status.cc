@@ -283,7 +283,13 @@ std::string ClusterStatus::to_json() const {
                               {"time_behind_ms", group.time_behind.count()},
                               {"next_expiry_ms", group.next_expiry_ms}});
   }
+  json["last_instant_age_ms"] = last_instant_age ? Json(last_instant_age->count()) : Json();
   return json.dump(2, ' ', false, Json::error_handler_t::replace);
+}
+
+std::optional<std::chrono::milliseconds> age_of(uint64_t time_ms, const pb::ReplicaReport& report) {
+  if (time_ms == 0) return std::nullopt;
+  return std::chrono::milliseconds(report.time_ms() - std::min(report.time_ms(), time_ms));
 }
 
 std::string ClusterStatus::to_text() const {
@@ -292,6 +298,10 @@ std::string ClusterStatus::to_text() const {
                   aligned(server_table(*this)), cluster, keys, headline(*this));
   if (!topology.relays().empty() || !fixed_parts(topology.setting()).empty()) {
     text += describe_topology() + "\n";
+  }
+  if (last_instant_age) {
+    text += fmt::format("The last instant for a backup or a watch was taken {} s ago.\n",
+                        *last_instant_age / 1s);
   }
   const auto shown =
       std::ranges::find_if(servers, [](const Server& one) { return !one.page.empty(); });

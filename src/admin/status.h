@@ -143,6 +143,8 @@ struct ClusterStatus {
   std::vector<Server> servers;
   std::vector<Group> groups;
   pb::Topology topology;
+  // How long ago the last mark was made, for a backup or a watch (home/marks/mark_coordinator.h).
+  std::optional<std::chrono::milliseconds> last_instant_age;
   // Groups with fewer than three healthy replicas.
   std::vector<GroupId> under_replicated;
   // The keys that are not being served, according to each group's leader or, if it has none, a
@@ -178,6 +180,9 @@ struct ClusterStatus {
   std::string to_json() const;
   std::string to_text() const;
 };
+
+// How long ago a time in a leader's report was. Nothing for a time of zero.
+std::optional<std::chrono::milliseconds> age_of(uint64_t time_ms, const pb::ReplicaReport& report);
 
 // Combines the servers' answers into one status. A server without an answer is shown as down.
 ClusterStatus summarise(const pb::Directory& directory,

@@ -95,6 +95,9 @@ void Engine::receive(LinkId from, std::string_view bytes) {
   for (pb::ControlMessage& message : *packet->mutable_control()) {
     for (const pb::Route& route : message.route_answer().routes()) walker_.routes().learn(route);
     if (message.has_topology_notice()) heed(message.topology_notice(), PeerId{packet->sender()});
+    if (message.has_mark_answer() && !is_of_earlier_era) {
+      mark_taker_.receive(PeerId{packet->sender()}, message.mark_answer());
+    }
     const bool was_known = directory_.known();
     // A server that was given up must not lead the client back to its own directory.
     if (!message.has_directory_answer() || (was_known && is_of_earlier_era)) continue;
@@ -180,6 +183,7 @@ Instant Engine::turn() {
   discovery_.keep_in_touch_with(relays, now);
   wake = std::min(wake, discovery_.turn());
   wake = std::min(wake, locator_.turn());
+  wake = std::min(wake, mark_taker_.turn());
   if (windows_.has_room_for_queued()) wake = now;
   wake = std::min(wake, walker_.witnesses().ask(now));
   report_.send_if_due(transport_, now);

@@ -41,6 +41,7 @@
 #include "client/call.h"
 #include "client/discovery.h"
 #include "client/locator.h"
+#include "client/mark_taker.h"
 #include "client/outages.h"
 #include "client/pending_calls.h"
 #include "client/pings.h"
@@ -145,6 +146,9 @@ class Engine final : public Process, private walk::Caller {
   void load_absent(std::vector<Row> rows, Callback done);
   void find_used_dates(Callback done);
   void bar_dates(std::string dates, Callback done);
+  void take_mark(Duration timeout, MarkTaker::Callback done) {
+    mark_taker_.take(timeout, std::move(done));
+  }
 
   // Ends every call as if its deadline had come.
   void abandon_calls();
@@ -235,6 +239,7 @@ class Engine final : public Process, private walk::Caller {
   const CallbackGuard callback_guard_{settings_.on_throw};
   Pings pings_{discovery_, settings_.input_error, callback_guard_};
   Locator locator_{clock_, random_, transport_, directory_};
+  MarkTaker mark_taker_{clock_, random_, transport_, directory_};
   walk::Walker walker_;
   Windows windows_{settings_.windows};
   Transit transit_{settings_.attempt_timeout, transport_, directory_};

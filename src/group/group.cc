@@ -40,6 +40,7 @@ Group::Group(GroupId id, tree::NodeSource& nodes, std::string_view bytes)
   owned_branches_.restore(saved);
   retry_records_.restore(saved);
   intents_.import_from(saved.intents());
+  marks_.restore(saved);
   directory_ = saved.directory();
   rescue_ = saved.rescue();
   is_closed_ = saved.closed();
@@ -59,6 +60,7 @@ std::string Group::save() const {
   saved.set_closed(is_closed_);
   owned_branches_.save(saved);
   retry_records_.save(saved);
+  marks_.save(saved);
   if (!intents_.empty()) intents_.export_to(*saved.mutable_intents(), KeyRange{});
   *saved.mutable_directory() = directory_;
   if (rescue_.era() != 0 || rescue_.went_back()) *saved.mutable_rescue() = rescue_;
@@ -206,6 +208,9 @@ bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply
         intents_.remove_commit(commit.deciding_key(), commit.attempt());
       }
       return true;
+    case pb::Command::kMark:
+      marks_.apply(command.mark(), {may_be_marked(), directory_.last_group()});
+      return true;
     case pb::Command::kAudit:
     case pb::Command::BODY_NOT_SET:
       break;
@@ -332,6 +337,7 @@ bool Group::adopt(const pb::Command::Adopt& adoption, tree::Edit& edit) {
       owned_branches_.add(edit, {.branch = branch, .epoch = slice.epoch(), .lent = slice.lent()});
   if (owned == nullptr) return false;
 
+  marks_.pass(slice.last_mark(), may_be_marked());
   retry_records_.commit_import(records, std::move(*request_id_table));
   if (slice.retention_ms() != 0) {
     config_.set_retention_ms(std::min(retention_ms(), slice.retention_ms()));

@@ -21,6 +21,7 @@
 #include "group/group_time.h"
 #include "group/hold_shift.h"
 #include "group/logged_write.h"
+#include "group/marks.h"
 #include "group/owned_branches.h"
 #include "group/retry_records.h"
 #include "group/untouched_slices.h"
@@ -86,6 +87,7 @@ class Group {
   bool is_closed() const { return is_closed_; }
   const OwnedBranches& owned_branches() const { return owned_branches_; }
   const Intents& intents() const { return intents_; }
+  const Marks& marks() const { return marks_; }
   const Sessions& sessions() const { return retry_records_.sessions(); }
   const RetryRecords& retry_records() const { return retry_records_; }
   const IdGenerations& request_id_table() const { return retry_records_.request_id_table(); }
@@ -152,6 +154,7 @@ class Group {
   bool record_route(const pb::Route& route, tree::Edit& edit);
   bool take_rescue_step(const pb::Rescue& step, tree::Edit& edit);
   bool settle(const pb::Settlement& settlement, tree::Edit& edit);
+  bool may_be_marked() const { return !is_frozen() && !hold_shift_.is_under_way(); }
 
   const GroupId id_;
   tree::NodeSource& nodes_;
@@ -167,6 +170,7 @@ class Group {
   uint64_t earliest_expiry_ms_ = tree::kNoExpiry;
   RetryRecords retry_records_{config_, level_};
   Intents intents_;
+  Marks marks_;
   pb::Directory directory_;
   pb::RescueState rescue_;
   pb::Restores unfinished_restores_;
@@ -182,6 +186,7 @@ class Group {
                          .earliest_expiry_ms = earliest_expiry_ms_,
                          .retry_records = retry_records_,
                          .intents = intents_,
+                         .marks = marks_,
                          .unfinished_restores = unfinished_restores_,
                          .untouched_slices = untouched_slices_}};
   bool lists_changed_rows_ = false;

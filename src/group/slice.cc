@@ -41,6 +41,7 @@ std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& node
   slice.set_epoch(owned.epoch + 1);
   slice.set_feature_level(raw(group.level()));
   slice.set_lent(owned.lent);
+  slice.set_last_mark(group.marks().last());
   group.time().export_to(slice);
   slice.set_shifted_at_ms(group.hold_shift().shifted_at_ms());
   slice.set_total_shift_ms(group.hold_shift().total_ms());

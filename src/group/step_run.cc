@@ -139,6 +139,7 @@ void StepRun::record_commit(std::string_view deciding_key, std::string_view step
   commit.mutable_deciding_key()->assign(deciding_key);
   commit.set_attempt(decision_.attempt());
   commit.set_holds_from_ms(holds_from_ms);
+  if (marks_.last() != 0) commit.set_label(marks_.label());
   new_commit_ = std::move(commit);
 }
 
@@ -182,6 +183,7 @@ Verdict StepRun::resolve(const LoggedWrite& write) {
   part_result_.Clear();
   pb::Resolution resolution;
   parse_coordination(write, resolution);
+  resolved_label_ = planted(Bug::kSplitBatchAtMark) ? marks_.label() : resolution.label();
   uint64_t intent = resolution.intent();
   uint64_t holds_from_ms = resolution.holds_from_ms();
   auto further = resolution.further().begin();

@@ -13,14 +13,19 @@
 
 #include "group/evaluation.h"
 #include "group/logged_write.h"
+#include "group/marks.h"
 #include "group/row_edits.h"
 
 namespace roamtree::group {
 
 class StepRun {
  public:
-  StepRun(tree::NodeSource& nodes, OwnedBranches& branches, Intents& intents)
-      : nodes_(nodes), branches_(branches), intents_(intents), evaluation_(nodes, intents) {}
+  StepRun(tree::NodeSource& nodes, OwnedBranches& branches, Intents& intents, const Marks& marks)
+      : nodes_(nodes),
+        branches_(branches),
+        intents_(intents),
+        marks_(marks),
+        evaluation_(nodes, intents) {}
 
   // Runs those of the packed steps that the write's decision, if it has one, has not had run
   // elsewhere. If all pass, the run changes their rows and commits the decision's intents. The
@@ -42,6 +47,8 @@ class StepRun {
   Verdict prepare(const LoggedWrite& write, uint64_t now_ms);
   // For a RESOLVE: the run ends some intents on those of their keys that are served here.
   Verdict resolve(const LoggedWrite& write);
+  // The label of the changes that it makes (marks.h).
+  uint64_t resolved_label() const { return resolved_label_; }
   // The answer to either.
   const pb::PartResult& part_result() const { return part_result_; }
 
@@ -72,6 +79,7 @@ class StepRun {
   tree::NodeSource& nodes_;
   OwnedBranches& branches_;
   Intents& intents_;
+  const Marks& marks_;
 
   // All of these are reused from one run to the next.
   Evaluation evaluation_;
@@ -85,6 +93,7 @@ class StepRun {
   std::vector<pb::Pin> new_pins_;
   std::optional<pb::CommitRecord> new_commit_;
   std::vector<ResolvedPin> resolved_pins_;
+  uint64_t resolved_label_ = 0;
 };
 
 }  // namespace roamtree::group

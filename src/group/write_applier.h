@@ -59,6 +59,7 @@ class WriteApplier {
     uint64_t& earliest_expiry_ms;
     RetryRecords& retry_records;
     Intents& intents;
+    const Marks& marks;
     pb::Restores& unfinished_restores;
     UntouchedSlices& untouched_slices;
   };
@@ -73,6 +74,7 @@ class WriteApplier {
         earliest_expiry_ms_(parts.earliest_expiry_ms),
         retry_records_(parts.retry_records),
         intents_(parts.intents),
+        marks_(parts.marks),
         unfinished_restores_(parts.unfinished_restores),
         untouched_slices_(parts.untouched_slices) {}
 
@@ -106,10 +108,11 @@ class WriteApplier {
   uint64_t& earliest_expiry_ms_;
   RetryRecords& retry_records_;
   Intents& intents_;
+  const Marks& marks_;
   pb::Restores& unfinished_restores_;
   UntouchedSlices& untouched_slices_;
 
-  StepRun step_run_{nodes_, owned_branches_, intents_};
+  StepRun step_run_{nodes_, owned_branches_, intents_, marks_};
 };
 
 }  // namespace roamtree::group

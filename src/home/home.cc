@@ -40,12 +40,16 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
       receiver_(leadership_, server.move_channel, mover_, server.meter),
       order_follower_(settings, leadership_, mover_, server.meter, server.planner_advice),
       spreader_(settings, leadership_, mover_, server.planner_advice),
+      mark_gate_(leadership_, server.move_channel),
+      mark_coordinator_(leadership_, server.move_channel, transport_),
+      uncleared_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
       unconfirmed_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
       waiting_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
       held_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
       writer_(leadership_, responder_, expirer_, spreader_, waiting_, outages_, clock_,
               server.recorder, server.counters, settings.max_logged_bytes),
-      atomic_writes_(leadership_, writer_, responder_, waiting_, walker_, clock_, server.random),
+      atomic_writes_(leadership_, writer_, mark_gate_, responder_, waiting_, walker_, clock_,
+                     server.random),
       maintenance_(settings, leadership_, server.directory, config_for(settings),
                    settings.tidy_interval),
       timekeeper_(settings, leadership_, clock_, transport_) {}
@@ -108,6 +112,22 @@ void Home::serve_timed(pb::Continuation& continuation) {
 }
 
 void Home::serve(pb::Continuation& continuation) {
+  if (continuation.has_write() && mark_gate_.is_closed() && !planted(Bug::kLogMarkLate)) {
+    uncleared_.add(continuation, mark_gate_.take_ticket());
+  } else {
+    serve_cleared(continuation);
+  }
+}
+
+Instant Home::release_cleared() {
+  if (uncleared_.size() == 0) return kNever;
+  return uncleared_.run_confirmed(mark_gate_.cleared(), [this](pb::Continuation& write) {
+    const flow::Timing timing(transport_.meter(), flow::Work::kWrite, 0);
+    serve_cleared(write);
+  });
+}
+
+void Home::serve_cleared(pb::Continuation& continuation) {
   if (!continuation.has_check() && mover_.is_held(walk::position_of(continuation))) {
     held_due_ = std::min(held_due_, held_.add(continuation));
   } else if (!run(continuation)) {
@@ -229,6 +249,11 @@ void Home::applied(replica::LogIndex index, replica::Term term, group::ApplyResu
 
 void Home::receive(PeerId from, pb::MoveMessage& message) {
   if (is_below_oldest_level()) return;
+  if (message.has_mark()) {
+    const ReturnPath path{message.sender(), from};
+    if (id() == kTopGroup) return mark_coordinator_.receive(path, message.mark());
+    return mark_gate_.receive(path, message.mark());
+  }
   mover_.receive(message);
   receiver_.receive(from, message);
 }
@@ -246,9 +271,11 @@ Instant Home::turn() {
   wake = std::min(wake, mover_.turn(now));
   wake = std::min(wake, provisional_.turn(now));
   wake = std::min(wake, serve_confirmed());
+  wake = std::min(wake, release_cleared());
   wake = std::min(wake, release_held(now));
   wake = std::min(wake, retry_waiting());
   wake = std::min(wake, atomic_writes_.turn(now));
+  wake = std::min(wake, id() == kTopGroup ? mark_coordinator_.turn(now) : mark_gate_.turn(now));
   return std::min(wake, expirer_.turn(now));
 }
 
@@ -277,6 +304,7 @@ std::vector<pb::Continuation> Home::step_down() {
   writer_.traveller().send_all(walker_, responder_, leadership_);
   std::vector<pb::Continuation> waiting = waiting_.take_all();
   std::ranges::move(held_.take_all(), std::back_inserter(waiting));
+  std::ranges::move(uncleared_.take_all(), std::back_inserter(waiting));
   std::ranges::move(unconfirmed_.take_all(), std::back_inserter(waiting));
   atomic_writes_.step_down(waiting);
   return waiting;

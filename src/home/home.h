@@ -21,6 +21,8 @@
 #include "home/lookahead.h"
 #include "home/losers.h"
 #include "home/maintenance.h"
+#include "home/marks/mark_coordinator.h"
+#include "home/marks/mark_gate.h"
 #include "home/mirror_service.h"
 #include "home/move/load_spreader.h"
 #include "home/move/mover.h"
@@ -92,6 +94,8 @@ class Home {
   }
   ChangeFeeds& feeds() { return mirror_service_.feeds(); }
   Mover& mover() { return mover_; }
+  // Only that of group 0 is ever asked for a mark.
+  MarkCoordinator& mark_coordinator() { return mark_coordinator_; }
   const Mover& mover() const { return mover_; }
   tree::NodeSource& nodes() const { return leadership_.nodes(); }
 
@@ -103,6 +107,9 @@ class Home {
   bool answer_on_arrival(pb::Continuation& read, const Arrival& arrival);
   // Goes on with a continuation that has been confirmed, or needs no confirmation.
   void serve(pb::Continuation& continuation);
+  // The same, once it is known on which side of any mark it belongs.
+  void serve_cleared(pb::Continuation& continuation);
+  Instant release_cleared();
   Instant serve_confirmed();
   void serve_timed(pb::Continuation& continuation);
   // Returns false if the continuation must wait.
@@ -131,6 +138,10 @@ class Home {
   Receiver receiver_;
   OrderFollower order_follower_;
   LoadSpreader spreader_;
+  MarkGate mark_gate_;
+  MarkCoordinator mark_coordinator_;
+  // Writes that wait at the mark gate, in the order of their arrival.
+  WaitQueue uncleared_;
   // Continuations that wait for a majority, in the order of their arrival.
   WaitQueue unconfirmed_;
   // Continuations that are retried at every turn.

@@ -59,6 +59,9 @@ void Homes::receive(PeerId from, pb::MoveMessage& message) {
 }
 
 void Homes::receive(PeerId from, const pb::ControlMessage& message) {
+  if (Home* top = message.has_mark_query() ? find(kTopGroup) : nullptr) {
+    top->mark_coordinator().receive(from, message.mark_query());
+  }
   if (message.has_history_question()) {
     pb::HistoryAnswer answered = answer(message.history_question());
     *transport_.to(from).add_control()->mutable_history_answer() = std::move(answered);

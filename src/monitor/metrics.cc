@@ -185,6 +185,9 @@ void add_server(const ServerSnapshot& snapshot, const std::string& directory, Ex
   out.gauge("roamtree_draining", "Whether the operator is emptying this server.",
             snapshot.draining);
   out.gauge("roamtree_cluster_servers", "Servers in its directory.", snapshot.cluster_servers);
+  out.gauge("roamtree_last_instant_age_seconds",
+            "On the leader of group 0, since a backup or a watch last took an instant; else 0.",
+            snapshot.last_instant_age / 1.0s);
   add_traffic(snapshot, out);
   add_latencies(snapshot.tally, out);
   add_groups(snapshot, out);

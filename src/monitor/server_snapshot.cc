@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "admin/status.h"
 #include "balance/layout.h"
+#include "control/reporter.h"
 #include "home/group_state_machine.h"
 
 namespace roamtree::monitor {
@@ -47,6 +49,10 @@ ServerSnapshot ServerSnapshot::of(server::Server& server, PeerId self) {
                                  .pins = group.intents().pin_count(),
                                  .commits = group.intents().commit_count(),
                                  .scrub_age = host.scrub_age(id)});
+  }
+  if (replica::Replica* top = host.find(kTopGroup)) {
+    const pb::ReplicaReport report = control::describe(*top);
+    snapshot.last_instant_age = admin::age_of(report.last_instant_ms(), report).value_or(0ms);
   }
   return snapshot;
 }

@@ -50,6 +50,8 @@ struct ServerSnapshot {
   uint64_t log_bytes = 0;
   uint64_t unsynced_bytes = 0;
   size_t quarantined = 0;
+  // Zero unless this server leads group 0, and a mark has been made.
+  std::chrono::milliseconds last_instant_age{};
 };
 
 }  // namespace roamtree::monitor

@@ -40,6 +40,12 @@ constexpr Permission kPermissions[] = {
     {kServer, "ControlMessage", "leaving spared slowness rescue_answer"},
     {kServer, "ControlMessage", "history_question history_answer"},
     {kOperator, "ControlMessage", "set_topology replicas_request"},
+    {kReadOnly, "ControlMessage", "mark_query"},
+    {kReadOnly, "MarkQuery", "nonce wanted_after"},
+    {kReadWrite, "MarkQuery", "standby_change"},
+    {kReadWrite, "StandbyChange", "from to"},
+    {kReadWrite, "Standby", "series number time_ms low high next_number"},
+    {kServer, "ControlMessage", "mark_answer"},
     {kServer, "ControlMessage", "topology_notice"},
 
     {kReadOnly, "Continuation", "call key before group epoch policy timeout_ms trace"},

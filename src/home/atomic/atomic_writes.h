@@ -10,8 +10,8 @@ namespace roamtree::home {
 
 class AtomicWrites {
  public:
-  AtomicWrites(Leadership& leadership, Writer& writer, Responder& responder, WaitQueue& waiting,
-               walk::Walker& walker, const Clock& clock, Random& random)
+  AtomicWrites(Leadership& leadership, Writer& writer, MarkGate& mark_gate, Responder& responder,
+               WaitQueue& waiting, walk::Walker& walker, const Clock& clock, Random& random)
       : leadership_(leadership),
         writer_(writer),
         responder_(responder),
@@ -19,8 +19,8 @@ class AtomicWrites {
         requests_(walker, random),
         gate_(leadership),
         resolver_(leadership, requests_),
-        coordinator_(leadership, writer, gate_, resolver_, requests_, responder, waiting, walker,
-                     clock, random) {}
+        coordinator_(leadership, writer, gate_, mark_gate, resolver_, requests_, responder, waiting,
+                     walker, clock, random) {}
 
   // As Writer::write.
   bool write(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);

@@ -147,6 +147,7 @@ void Coordinator::take_answer(uint64_t id, const Part& part, const pb::Reply& re
   }
   if (--attempt.awaited > 0 && !has_failed) return;
   attempt.give_up_at = clock_.now() + std::chrono::milliseconds(timeout_ms_of(attempt.write) / 2);
+  attempt.ticket = mark_gate_.take_ticket();
   ready_.push_back(id);
 }
 
@@ -175,6 +176,7 @@ void Coordinator::take_results(Attempt& attempt, const Part& part, pb::PartResul
 }
 
 bool Coordinator::decide(Attempt& attempt, Instant now) {
+  if (attempt.ticket > mark_gate_.cleared() && !planted(Bug::kDecideWithoutAsking)) return false;
   if (!leadership_.is_followed(now)) return false;
   const group::OwnedBranch* owned =
       leadership_.group().owned_branches().find_served(attempt.write.key());
@@ -251,6 +253,7 @@ void Coordinator::tell_outcome(const pb::Continuation& query, const group::Owned
   resolution.set_intent(about.intent());
   resolution.set_commits(lists(commit, about.intent()));
   if (commit != nullptr) resolution.set_holds_from_ms(commit->holds_from_ms());
+  if (commit != nullptr) resolution.set_label(commit->label());
   responder_.answer(leadership_, query, owned).set_value(serialize(outcome));
 }
 

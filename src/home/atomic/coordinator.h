@@ -69,6 +69,7 @@
 #include "home/atomic/pin_gate.h"
 #include "home/atomic/requests.h"
 #include "home/atomic/resolver.h"
+#include "home/marks/mark_gate.h"
 #include "home/writer.h"
 
 namespace roamtree::home {
@@ -76,12 +77,13 @@ namespace roamtree::home {
 class Coordinator {
  public:
   // A write whose attempt has given way goes back to `waiting`.
-  Coordinator(Leadership& leadership, Writer& writer, PinGate& gate, Resolver& resolver,
-              Requests& requests, Responder& responder, WaitQueue& waiting, walk::Walker& walker,
-              const Clock& clock, Random& random)
+  Coordinator(Leadership& leadership, Writer& writer, PinGate& gate, MarkGate& mark_gate,
+              Resolver& resolver, Requests& requests, Responder& responder, WaitQueue& waiting,
+              walk::Walker& walker, const Clock& clock, Random& random)
       : leadership_(leadership),
         writer_(writer),
         gate_(gate),
+        mark_gate_(mark_gate),
         resolver_(resolver),
         requests_(requests),
         responder_(responder),
@@ -121,6 +123,8 @@ class Coordinator {
     size_t output_bytes = 0;
     // Until when its decision may wait to be logged, once it is ready.
     Instant give_up_at = kNever;
+    // Taken once it has all its intents, so that a mark has those if it has the decision.
+    MarkGate::Ticket ticket;
     bool is_logged = false;
     bool met_congestion = false;
   };
@@ -138,6 +142,7 @@ class Coordinator {
   Leadership& leadership_;
   Writer& writer_;
   PinGate& gate_;
+  MarkGate& mark_gate_;
   Resolver& resolver_;
   Requests& requests_;
   Responder& responder_;

@@ -74,6 +74,7 @@ void Resolver::commit(const pb::CommitRecord& record) {
   pb::Resolution resolution;
   resolution.set_commits(true);
   resolution.set_holds_from_ms(record.holds_from_ms());
+  resolution.set_label(record.label());
   for (const pb::CommitRecord::Intent& intent : record.intents()) {
     resolution.set_intent(intent.name());
     Remainder whole{attempt, resolution, intent.keys()};
@@ -82,7 +83,8 @@ void Resolver::commit(const pb::CommitRecord& record) {
       resolve_for_commit(std::move(whole));
       continue;
     }
-    auto& sharers = unsent_[requests_.likely_group_of(walk::first_key_of(whole.keys))];
+    const GroupId group = requests_.likely_group_of(walk::first_key_of(whole.keys));
+    auto& sharers = unsent_[{group, record.label()}];
     if (sharers.size() == kMostSharers) resolve_together(std::exchange(sharers, {}));
     sharers.push_back(std::move(whole));
   }

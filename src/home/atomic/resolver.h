@@ -69,8 +69,8 @@ class Resolver {
   // By attempt: the commits that are being resolved, or have been and are yet to be forgotten.
   absl::flat_hash_map<uint64_t, Commit> commits_;
   std::vector<uint64_t> resolved_;
-  // The intents of this turn's commits, by the group that they are thought to be in.
-  std::map<GroupId, std::vector<Remainder>> unsent_;
+  // The intents of this turn's commits, by the group that they are thought to be in and by label.
+  std::map<std::pair<GroupId, uint64_t>, std::vector<Remainder>> unsent_;
   // Only what has failed is sent again, oldest first. The rest would compete with it for admission.
   std::deque<Remainder> failed_;
   // Those that the latest command to forget commits lists, and its index.

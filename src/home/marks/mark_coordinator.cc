@@ -1,0 +1,203 @@
+#include "home/marks/mark_coordinator.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/bound.h"
+#include "base/probes.h"
+
+namespace roamtree::home {
+namespace {
+
+using Answer = pb::MarkMessage::Answer;
+
+// The rest after a mark, however many clients ask. It is at least this many times as long as the
+// mark took, so that few writes meet an armed group, but no longer than the second time.
+constexpr Duration kLeastRest = 500ms;
+constexpr Duration kLongestRest = 3s;
+constexpr int kRestsPerMark = 25;
+// Patience is as long as the last mark took, or doubles if that was void, within these limits.
+constexpr Duration kLeastPatience = 200ms;
+constexpr Duration kMostPatience = 800ms;
+// A stage is given up after this many times the patience. That spans an election.
+constexpr int kPatiencesPerStage = 5;
+constexpr int kSendingsPerPatience = 2;
+// Any more are dropped, and their clients ask again.
+const Bound kMostQueries{"queries about marks", 4096, /*least=*/1};
+
+}  // namespace
+
+MarkCoordinator::MarkCoordinator(Leadership& leadership, MoveChannel& channel,
+                                 net::Transport& transport)
+    : leadership_(leadership),
+      channel_(channel),
+      transport_(transport),
+      patience_(kLeastPatience) {}
+
+void MarkCoordinator::receive(PeerId client, const pb::MarkQuery& query) {
+  if (leadership_.group().level() < kMarks || kMostQueries.is_reached_by(queries_.size())) return;
+  queries_.push_back({client, query.nonce(), leadership_.take_read_ticket()});
+  const uint64_t latest = mark_ ? mark_->number : record().last_counted();
+  is_wanted_ |= query.has_wanted_after() && query.wanted_after() >= latest;
+}
+
+void MarkCoordinator::receive(const ReturnPath& path, const pb::MarkMessage& message) {
+  if (message.has_question()) {
+    Answer& answer = *channel_.answer(leadership_.replica(), path).mutable_mark()->mutable_answer();
+    *answer.mutable_question() = message.question();
+    answer.set_verdict(verdict_on(message.question().mark()));
+  } else if (message.has_standing() && mark_) {
+    hear(*mark_, GroupId{path.asker.group()}, message.standing());
+  }
+}
+
+Answer::Verdict MarkCoordinator::verdict_on(uint64_t mark) const {
+  if (!mark_ || mark_->number != mark || mark_->stage == Stage::kBeginning) return Answer::VOID;
+  return mark_->stage >= Stage::kCutting ? Answer::FLIPPED : Answer::NOT_YET;
+}
+
+void MarkCoordinator::hear(Mark& mark, GroupId group, const pb::MarkStanding& standing) {
+  if (!mark.awaited.contains(group)) return;
+  const bool is_done = mark.stage == Stage::kCutting
+                           ? standing.last() == mark.number && standing.has_cut()
+                           : standing.armed() == mark.number;
+  if (is_done) {
+    mark.awaited.erase(group);
+  } else if (const uint64_t known = std::max(standing.last(), standing.armed());
+             standing.last() == mark.number || known > mark.number) {
+    highest_heard_ = std::max(highest_heard_, known);
+    mark.awaited = {group};
+    give_up(std::move(mark));
+  }
+}
+
+Instant MarkCoordinator::turn(Instant now) {
+  if (!leadership_.is_held()) return kNever;
+  if (is_wanted_ && !mark_ && now >= next_at_) begin(now);
+  while (mark_ && advance(*mark_, now)) {
+  }
+  answer_queries();
+  if (!mark_) return is_wanted_ ? next_at_ : kNever;
+  next_at_ = now + kLeastRest;
+  return mark_->awaited.empty() ? kNever : std::min(mark_->send_at, mark_->give_up_at);
+}
+
+void MarkCoordinator::answer_queries() {
+  for (; !queries_.empty() && queries_.front().ticket <= leadership_.confirmed_reads() &&
+         leadership_.has_applied_earlier_terms();
+       queries_.pop_front()) {
+    pb::MarkAnswer& answer =
+        *transport_.to(queries_.front().client).add_control()->mutable_mark_answer();
+    answer.set_nonce(queries_.front().nonce);
+    *answer.mutable_record() = record();
+    for (const GroupId group : laggards_) answer.add_lagging_groups(raw(group));
+  }
+}
+
+void MarkCoordinator::begin(Instant now) {
+  is_wanted_ = false;
+  if (!leadership_.is_followed(now) || leadership_.group().is_frozen()) return;
+  const Era era{leadership_.group().rescue().era()};
+  const uint64_t number = std::max({record().last_begun(), highest_heard_, first_of(era)}) + 1;
+  if (const auto index = log(pb::MarkStep::BEGIN, number, 0)) {
+    mark_ = Mark{.number = number, .began_at = now, .logged_at = *index};
+  }
+}
+
+bool MarkCoordinator::advance(Mark& mark, Instant now) {
+  if (!leadership_.has_applied(mark.logged_at)) return false;
+  if (!mark.awaited.empty()) {
+    if (now >= mark.give_up_at) {
+      give_up(std::move(mark));
+    } else if (now >= mark.send_at) {
+      send(mark, now);
+    }
+    return false;
+  }
+  switch (mark.stage) {
+    case Stage::kBeginning:
+      enter(mark, Stage::kArmingLaggards, now);
+      return true;
+    case Stage::kArmingLaggards:
+      enter(mark, Stage::kArming, now);
+      return true;
+    case Stage::kArming:
+      mark.flipped_at_ms = leadership_.time_ms();
+      enter(mark, Stage::kCutting, now);
+      return true;
+    case Stage::kCutting:
+      if (const auto index = log(pb::MarkStep::END, mark.number, mark.flipped_at_ms)) {
+        mark.logged_at = *index;
+        mark.stage = Stage::kEnding;
+      }
+      return false;
+    case Stage::kEnding:
+      break;
+  }
+  const Duration took = now - mark.began_at;
+  patience_ = std::clamp(took, kLeastPatience, kMostPatience);
+  next_at_ = now + std::clamp(kRestsPerMark * took, kLeastRest, kLongestRest);
+  laggards_.clear();
+  mark_.reset();
+  return false;
+}
+
+void MarkCoordinator::enter(Mark& mark, Stage stage, Instant now) {
+  mark.stage = stage;
+  mark.send_at = now;
+  mark.repeats = 0;
+  mark.give_up_at = now + kPatiencesPerStage * patience_;
+  if (stage == Stage::kCutting) {
+    mark.awaited = mark.asked;
+    return;
+  }
+  for (const pb::Directory::Group& listed : leadership_.group().directory().groups()) {
+    const GroupId group{listed.id()};
+    if (group == kTopGroup || (stage == Stage::kArmingLaggards && !laggards_.contains(group))) {
+      continue;
+    }
+    if (mark.asked.insert(group).second) mark.awaited.insert(group);
+  }
+}
+
+void MarkCoordinator::send(Mark& mark, Instant now) {
+  for (const GroupId group : mark.awaited) {
+    if (mark.stage == Stage::kCutting) {
+      tell(group, mark.number, mark.repeats);
+      continue;
+    }
+    pb::MarkStep& arm =
+        *channel_.ask(leadership_.replica(), group, mark.repeats).mutable_mark()->mutable_arm();
+    arm.set_mark(mark.number);
+    arm.set_patience_ms(patience_ / 1ms);
+  }
+  mark.repeats++;
+  mark.send_at = now + patience_ / kSendingsPerPatience;
+}
+
+void MarkCoordinator::tell(GroupId group, uint64_t mark, size_t repeats) {
+  Answer& answer =
+      *channel_.ask(leadership_.replica(), group, repeats).mutable_mark()->mutable_answer();
+  answer.mutable_question()->set_mark(mark);
+  answer.set_verdict(verdict_on(mark));
+}
+
+// A home that misses this hears the same when it next asks.
+void MarkCoordinator::give_up(Mark mark) {
+  RT_REACHED("marks: the coordinator gave a mark up");
+  mark_.reset();
+  for (const GroupId group : mark.asked) tell(group, mark.number, 0);
+  laggards_ = std::move(mark.awaited);
+  patience_ = std::min(2 * patience_, kMostPatience);
+}
+
+std::optional<replica::LogIndex> MarkCoordinator::log(pb::MarkStep::Kind kind, uint64_t mark,
+                                                      uint64_t time_ms) {
+  pb::Command command;
+  command.mutable_mark()->set_kind(kind);
+  command.mutable_mark()->set_mark(mark);
+  command.mutable_mark()->set_time_ms(time_ms);
+  return leadership_.propose(command);
+}
+
+}  // namespace roamtree::home

@@ -1,0 +1,106 @@
+// Marks: one instant of the whole index, with no clock and no pause.
+//
+// A mark is a numbered cut through the logs of all groups. The home of group 0 is the coordinator,
+// and makes a mark only when a client asks for one (client/mark_taker.h):
+//
+//   1. Begin. It logs the mark's number in group 0. The mark belongs to this home alone.
+//   2. Arm. Every group of the directory logs that it is armed.
+//   3. Flip. When all have, the coordinator flips, in its memory. That is the instant.
+//   4. Cut. An armed home asks whether the mark has flipped before it logs any write or decision,
+//      with a question that leaves after that work arrived (mark_gate.h). At the first yes it logs
+//      its cut, ahead of that work, and is no longer armed. Idle homes are told.
+//   5. End. When every group has its cut, the coordinator logs that the mark counts.
+//
+// Invariants, for a mark that counts:
+//
+//   - An entry after a cut was logged after the flip, and an entry before one is of work that
+//     arrived before the flip. So if a write is in the mark, so is every write that was
+//     acknowledged before it began.
+//   - A write of several steps is in the mark if its decision is. Its commit record and its
+//     resolutions carry the decision's label (group/marks.h), and its intents are before the cuts.
+//   - A slice carries its source's last mark, and its target passes that mark as it adopts the
+//     slice. So the labels of one key's changes never fall across the mark.
+//
+// A write costs one more round trip while its group is armed, and nothing otherwise.
+//
+// Failures only make a mark void:
+//
+//   - A home that gets no answer within the mark's *patience* logs a void, and carries on.
+//   - A later coordinator answers "void" about a mark that it did not begin.
+//   - The coordinator gives up a mark whose groups take too long. It arms those first the next
+//     time, so that a group that is down keeps no other armed.
+//   - A mark does not count if a group was added during it, or if it meets a rescue or a shift of
+//     holds.
+//
+// tools/model/marks.h has a model, and journal/marks.md the other designs.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "home/leadership.h"
+#include "home/move/move_channel.h"
+
+namespace roamtree::home {
+
+class MarkCoordinator {
+ public:
+  MarkCoordinator(Leadership& leadership, MoveChannel& channel, net::Transport& transport);
+
+  void receive(PeerId client, const pb::MarkQuery& query);
+  void receive(const ReturnPath& path, const pb::MarkMessage& message);
+  Instant turn(Instant now);
+
+ private:
+  enum class Stage { kBeginning, kArmingLaggards, kArming, kCutting, kEnding };
+  struct Mark {
+    uint64_t number = 0;
+    Stage stage = Stage::kBeginning;
+    Instant began_at;
+    replica::LogIndex logged_at{};
+    // The groups that have been asked to arm, and those that have yet to finish this stage.
+    std::set<GroupId> asked;
+    std::set<GroupId> awaited;
+    Instant send_at{};
+    size_t repeats = 0;
+    Instant give_up_at = kNever;
+    uint64_t flipped_at_ms = 0;
+  };
+  struct Query {
+    PeerId client;
+    uint64_t nonce;
+    raft::ReadTicket ticket;
+  };
+
+  const pb::MarkRecord& record() const { return leadership_.group().marks().record(); }
+  pb::MarkMessage::Answer::Verdict verdict_on(uint64_t mark) const;
+  void hear(Mark& mark, GroupId group, const pb::MarkStanding& standing);
+  void answer_queries();
+  void begin(Instant now);
+  // Returns false if the mark must wait, or is over.
+  bool advance(Mark& mark, Instant now);
+  void enter(Mark& mark, Stage stage, Instant now);
+  void send(Mark& mark, Instant now);
+  void tell(GroupId group, uint64_t mark, size_t repeats);
+  void give_up(Mark mark);
+  std::optional<replica::LogIndex> log(pb::MarkStep::Kind kind, uint64_t mark, uint64_t time_ms);
+
+  Leadership& leadership_;
+  MoveChannel& channel_;
+  net::Transport& transport_;
+
+  // They wait until a majority has confirmed that this is still the home.
+  std::deque<Query> queries_;
+  bool is_wanted_ = false;
+  Instant next_at_{};
+  std::optional<Mark> mark_;
+  // The groups that kept the last mark from counting.
+  std::set<GroupId> laggards_;
+  // Group 0 may have gone back to an old copy, and forgotten marks that other groups know.
+  uint64_t highest_heard_ = 0;
+  Duration patience_;
+};
+
+}  // namespace roamtree::home

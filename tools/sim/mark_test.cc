@@ -1,0 +1,128 @@
+// Stories of marks, each of which is one instant of the index (home/marks/mark_coordinator.h).
+#include "sim/atomic_story.h"
+
+namespace roamtree::sim {
+namespace {
+
+using Taken = std::optional<client::TakenMark>;
+
+class MarkStory : public AtomicStory {
+ protected:
+  const Taken& begin_mark(Duration timeout = 20s) {
+    Taken& taken = marks_.emplace_back();
+    bob.host().post([this, &taken, timeout] {
+      bob.engine().take_mark(timeout,
+                             [&taken](client::TakenMark mark) { taken = std::move(mark); });
+    });
+    return taken;
+  }
+  client::TakenMark end_mark(const Taken& taken) {
+    EXPECT_TRUE(cluster.wait_until([&] { return taken.has_value(); }));
+    return taken.value_or(client::TakenMark{});
+  }
+  const pb::MarkStanding& standing_of(GroupId group) {
+    return home::group_of(*cluster.leader_of(group).process().replicas().find(group))
+        .marks()
+        .standing();
+  }
+  // Keeps the mark from flipping.
+  Trap& hold_arming_of(GroupId group) {
+    return cluster.intercept([group](const Message& message) {
+      return message.move().mark().has_arm() && GroupId{message.move().to_group()} == group;
+    });
+  }
+  // The group then hears of the flip only if it asks.
+  Trap& hold_news_for(GroupId group) {
+    return cluster.intercept([group](const Message& message) {
+      const pb::MarkMessage& mark = message.move().mark();
+      return mark.has_answer() && mark.answer().question().term() == 0 &&
+             GroupId{message.move().to_group()} == group;
+    });
+  }
+
+  void SetUp() override {
+    AtomicStory::SetUp();
+    for (const char* key : {"a", "m", "t"}) {
+      if (&cluster.home_of(key) == &cluster.leader_of(kTopGroup)) continue;
+      keys.emplace_back(key);
+      groups.push_back(cluster.owner_of(key));
+    }
+  }
+
+  // Two keys whose homes are not on the coordinator's server, and their groups.
+  std::vector<std::string> keys;
+  std::vector<GroupId> groups;
+
+ private:
+  std::deque<Taken> marks_;
+};
+
+TEST_F(MarkStory, IsMadeOnlyWhenSomebodyAsks) {
+  cluster.wait(5s);
+  EXPECT_FALSE(cluster.status().last_instant_age.has_value());
+  const client::TakenMark mark = end_mark(begin_mark());
+  EXPECT_EQ(mark.number, 1);
+  EXPECT_NEAR(static_cast<double>(mark.time_ms),
+              static_cast<double>(to_unix_ms(cluster.right_time())), 500);
+  cluster.wait(5s);
+  for (const GroupId group : cluster.data_groups()) EXPECT_EQ(standing_of(group).last(), 1);
+  EXPECT_NEAR(cluster.status().last_instant_age.value_or(0s) / 1.0s, 5, 0.5);
+}
+
+TEST_F(MarkStory, AWriteAfterTheFlipFollowsTheCut) {
+  Trap& news = hold_news_for(groups[0]);
+  const Taken& taken = begin_mark();
+  ASSERT_TRUE(cluster.wait_for(news));
+  ASSERT_EQ(standing_of(groups[0]).armed(), 1);
+  ASSERT_TRUE(alice.put(keys[0], "late").ok());
+  EXPECT_TRUE(standing_of(groups[0]).has_cut());
+  EXPECT_EQ(end_mark(taken).number, 1);
+}
+
+TEST_F(MarkStory, AWriteBeforeTheFlipDoesNotWaitForIt) {
+  Trap& arming = hold_arming_of(groups[1]);
+  const Taken& taken = begin_mark();
+  ASSERT_TRUE(cluster.wait_for(arming));
+  cluster.wait(50ms);
+  const Instant began = cluster.now();
+  ASSERT_TRUE(alice.put(keys[0], "early").ok());
+  EXPECT_LT(cluster.now() - began, 40ms);
+  EXPECT_EQ(standing_of(groups[0]).armed(), 1);
+  arming.release();
+  EXPECT_EQ(end_mark(taken).number, 1);
+}
+
+TEST_F(MarkStory, NoWriteWaitsLongForADeadCoordinator) {
+  ASSERT_TRUE(alice.put(keys[0], "first").ok());
+  Trap& arming = hold_arming_of(groups[1]);
+  const Taken& taken = begin_mark();
+  ASSERT_TRUE(cluster.wait_for(arming));
+  cluster.wait(50ms);
+  Trap& silence =
+      cluster.intercept([](const Message& message) { return message.move().has_mark(); });
+  const Instant began = cluster.now();
+  ASSERT_TRUE(alice.put(keys[0], "anyway").ok());
+  EXPECT_LT(cluster.now() - began, 300ms);
+  EXPECT_FALSE(standing_of(groups[0]).has_cut());
+  silence.disarm();
+  arming.release();
+  EXPECT_EQ(end_mark(taken).number, 2);
+}
+
+TEST_F(MarkStory, AGroupThatIsAwayKeepsNoOtherArmed) {
+  Trap& arming = cluster.intercept([this](const Message& message) {
+    return message.move().mark().has_standing() &&
+           GroupId{message.move().sender().group()} == groups[1];
+  });
+  const client::TakenMark none = end_mark(begin_mark(15s));
+  EXPECT_EQ(none.number, 0);
+  EXPECT_EQ(none.problem,
+            "These groups did not answer in time: " + std::to_string(raw(groups[1])) + ".");
+  EXPECT_EQ(standing_of(groups[0]).last(), 1);
+  EXPECT_EQ(standing_of(groups[0]).armed(), 0);
+  arming.disarm();
+  EXPECT_GT(end_mark(begin_mark()).number, 2);
+}
+
+}  // namespace
+}  // namespace roamtree::sim
