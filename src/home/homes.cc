@@ -210,6 +210,12 @@ bool Homes::awaits_leader(GroupId group) const {
 
 void Homes::explain_refusal(const pb::Continuation& continuation, pb::Reply& reply) {
   outages_.explain(continuation, reply);
+  // Otherwise every attempt might take the same wrong way, and run out of hops here.
+  const replica::Replica* member = move_channel_.member_of(GroupId{continuation.group()});
+  if (continuation.detoured() && member != nullptr && member->group() != kTopGroup &&
+      !awaits_leader(member->group())) {
+    describe_leader(*member, *reply.mutable_leader());
+  }
 }
 
 PeerId Homes::leader_of(GroupId group) {

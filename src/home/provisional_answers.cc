@@ -91,6 +91,7 @@ Instant ProvisionalAnswers::turn(Instant now) {
   }
   fresh_.clear();
   if (kept_.empty()) return kNever;
+  if (transport_.is_overfull()) return now;
   // A transfer of the leadership soon ends, one way or the other.
   if (!leadership_.is_followed(now) && leadership_.takes_proposals()) refuse_all();
   // A lone voter's round ends with this turn, and no packet will say so.
@@ -131,6 +132,7 @@ void ProvisionalAnswers::release_confirmed() {
   const raft::ReadTicket confirmed = leadership_.confirmed_reads();
   std::optional<uint64_t> overdue_ms;
   for (; !kept_.empty() && kept_.front().ticket <= confirmed; kept_.pop_front()) {
+    if (transport_.is_overfull()) return;
     Batch& batch = kept_.front();
     if (batch.judged_at_ms != 0 && !overdue_ms) {
       leadership_.reread_clocks();

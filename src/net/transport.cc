@@ -134,9 +134,12 @@ void Transport::encode_control(PeerId peer) {
   recipient.packet.clear_control();
 }
 
+bool Transport::is_overfull() const {
+  return encoded_bytes_ >= kOverfull * settings_.max_pending_bytes;
+}
+
 bool Transport::has_no_room_for_answers(const Peer& peer) const {
-  return encoded_bytes_ >= kOverfull * settings_.max_pending_bytes ||
-         (!peer.address.empty() && unread_by(peer) > kMostUnreadByServer);
+  return is_overfull() || (!peer.address.empty() && unread_by(peer) > kMostUnreadByServer);
 }
 
 // Returns where the field's bytes belong.

@@ -60,6 +60,8 @@ class Transport final : public PacketOpener {
     finish_reply();
     return encoded_bytes_ >= with_reserve(settings_.max_pending_bytes, priority);
   }
+  // Whether even a long answer that has been made would be dropped until the next flush.
+  bool is_overfull() const;
   // Whether so much is on its way to a peer that nothing more should be done for it, or sent on to
   // it.
   bool is_backlogged(PeerId peer) const;

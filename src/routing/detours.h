@@ -10,9 +10,9 @@
 // of a group that it is not in. So it probes a silent server to which it passes one, and turns to
 // the group's other members if the probe goes unanswered.
 //
-// A server does see the replies to its own requests (walk::Walker::request). If one goes
-// unanswered, it sends those that follow by way of another member for a while, whose replies come
-// back that way.
+// A server does see the replies to its own fetches and requests (walk::Walker::request). If one
+// goes unanswered, it sends those that follow by way of another member for a while, whose replies
+// come back that way.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

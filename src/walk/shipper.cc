@@ -21,6 +21,10 @@ std::span<const uint64_t> path_of(const Message& message) {
   return {message.path().data(), static_cast<size_t>(message.path_size())};
 }
 
+bool is_from_a_server(const pb::Continuation& continuation) {
+  return is_between_homes(continuation) || continuation.fetch().from_home();
+}
+
 pb::Reply& address(pb::Reply& reply, const pb::Continuation& continuation) {
   reply.set_relayed(continuation.relayed());
   reply.set_call(continuation.call());
@@ -46,7 +50,7 @@ void Shipper::ship(pb::Continuation& continuation, std::string_view why) {
   const flow::Timing timing(transport_.meter(), flow::Work::kForward,
                             continuation.has_check() ? 0 : 1);
   PeerId server = next_server(continuation);
-  if (local_homes_ != nullptr && is_between_homes(continuation)) {
+  if (local_homes_ != nullptr && is_from_a_server(continuation)) {
     // Its sender may be unable to hear the home, so the reply must come back this way.
     continuation.set_relayed(!continuation.path().empty());
     if (!continuation.relayed())

@@ -362,8 +362,8 @@ void Walker::receive(pb::Reply& reply) {
   if (!fetch) return;
   if (caller_ != nullptr && fetch->server != kNobody)
     caller_->note_fetch_reply(fetch->sent_at, reply);
+  if (local_homes_ != nullptr && fetch->check == 0) shipper_.detours().note_answer(fetch->server);
   if (fetch->handler) {
-    shipper_.detours().note_answer(fetch->server);
     // A home that a rescue has given up is not believed.
     if (Era{reply.era()} < transport_.era()) reply.set_status(pb::Reply::UNAVAILABLE);
     if (reply.status() <= pb::Reply::NO) return hand_over(*fetch, reply);
@@ -457,7 +457,7 @@ Instant Walker::turn() {
       if (is_delayed(*fetches_.find(call))) continue;
       Fetch fetch = *fetches_.take(call);
       directory_.suspect(fetch.server);
-      if (fetch.handler && fetch.server != kNobody)
+      if (local_homes_ != nullptr && fetch.check == 0 && fetch.server != kNobody)
         shipper_.detours().note_timeout(fetch.server, fetch.sent_at);
       fetch_failed(std::move(fetch), pb::Reply::UNAVAILABLE);
     }
