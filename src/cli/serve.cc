@@ -109,6 +109,7 @@ net::LoopSettings loop_settings(const ServeRequest& request) {
   if (request.rtt_ms) settings.links.round_trip = from_ms(*request.rtt_ms);
   settings.links.tls = load_tls(request.credentials, Role::kServer);
   settings.links.spares_descriptors = true;
+  settings.links.sender_above = net::Sender::kUsualShare;
   // So that one host cannot take all the descriptors that clients may have.
   size_t& per_host = settings.links.per_host.max_links;
   per_host = std::min(per_host, net::descriptor_limit() / 2);

@@ -33,6 +33,7 @@ void EventLoop::run_until(Process& process, Instant deadline) {
     network_.flush();
     turns_.note_work(start, clock_.now());
   } while (!stopping_.exchange(false) && clock_.now() < deadline);
+  network_.finish_writes();
 }
 
 // Returns whether the pause, if any, is over. Delayed frames interrupt it, so as to leave on time.

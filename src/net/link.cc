@@ -11,9 +11,8 @@
 namespace roamtree::net {
 namespace {
 
-// Only this much is encrypted at once, so that a backlog stays in the outbox, from where it is
-// cheap to take a little at a time.
-constexpr size_t kEncryptedAtOnceBytes = 128 << 10;
+// When to try again if the sender's thread is in the middle of the link's last write.
+constexpr Duration kWaitForSender = 200us;
 // What an idle link may keep, so that ordinary packets cost no allocation.
 constexpr size_t kKeptBytes = 8 << 10;
 
@@ -42,6 +41,20 @@ void Outbox::consume(size_t bytes) {
   if (written_ < size()) return;
   buffer_.erase(0, std::exchange(written_, 0));
   if (buffer_.empty() && buffer_.capacity() > kKeptBytes) buffer_.shrink_to_fit();
+}
+
+std::string Outbox::take_due() {
+  if (due_ == buffer_.size()) {
+    due_ = 0;
+    return std::exchange(buffer_, {});
+  }
+  std::string bytes = buffer_.substr(written_, due_);
+  consume(due_);
+  return bytes;
+}
+
+Link::~Link() {
+  if (outlet_) outlet_->close();
 }
 
 void Link::attach_dialled(Descriptor socket, const TlsContext* tls) {
@@ -104,6 +117,7 @@ bool Link::read_encrypted(std::span<char> buffer) {
     step_ = std::make_unique<HandshakeWorker::Step>(*worker_, host_, tag_, std::move(tls_), *bytes);
     return false;
   }
+  const auto lock = outlet_ ? outlet_->lock_session() : std::unique_lock<std::mutex>();
   note_decrypted(tls_->decrypt(*bytes, buffer.subspan(inbox.size())));
   return hung_up_ || bytes->size() == inbox.size();
 }
@@ -129,25 +143,29 @@ std::optional<std::string_view> Link::next_packet() {
   return packet;
 }
 
-Instant Link::write(Instant now) {
+Instant Link::write(Instant now, Sender* sender) {
   if (tls_ && !connected_ && !broken_) transmit_encrypted();
   if (!connected_ || broken_) return kNever;
+  if (!outlet_) outlet_ = std::make_shared<Outlet>(socket_, tls_.get());
   outbox_.release_at(now + delay_);
-  if (tls_) {
-    write_encrypted(now);
-  } else if (const std::string_view due = outbox_.due(now); !due.empty()) {
-    outbox_.consume(transmit(due));
+  const auto lock = outlet_->try_lock();
+  if (!lock) return now + kWaitForSender;
+  const std::string_view due = outbox_.due(now);
+  if (sender != nullptr && outlet_->backlog() == 0 && !due.empty() &&
+      due.size() <= Outlet::kMostBytesAtOnce) {
+    outlet_->leave(outbox_.take_due());
+    sender->add(outlet_);
+  } else {
+    outbox_.consume(outlet_->write(due));
   }
+  if (outlet_->has_failed()) note_failed_write();
   return outbox_.next_release();
 }
 
-void Link::write_encrypted(Instant now) {
-  for (std::string_view due = outbox_.due(now); transmit_encrypted() && !due.empty();
-       due = outbox_.due(now)) {
-    due = due.substr(0, kEncryptedAtOnceBytes);
-    if (!tls_->encrypt(due)) return abandon(tls_->fault());
-    outbox_.consume(due.size());
-  }
+void Link::note_failed_write() {
+  const auto lock = outlet_->lock_session();
+  if (tls_ && !tls_->fault().empty()) abandon(tls_->fault());
+  broken_ = true;
 }
 
 // Returns whether nothing is left.
@@ -181,11 +199,10 @@ void Link::note_greeting(const Greeting& greeting) {
 }
 
 size_t Link::transmit(std::string_view bytes) {
-  const ssize_t sent = send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  const std::optional<size_t> sent = send_some(socket_.get(), bytes);
   has_sent_ |= sent > 0;
-  if (sent >= 0) return sent;
-  if (errno != EAGAIN) broken_ = true;
-  return 0;
+  broken_ |= !sent;
+  return sent.value_or(0);
 }
 
 }  // namespace roamtree::net

@@ -15,6 +15,8 @@
 #include "base/clock.h"
 #include "net/frame.h"
 #include "net/handshake_worker.h"
+#include "net/outlet.h"
+#include "net/sender.h"
 #include "net/socket.h"
 #include "net/tls.h"
 
@@ -30,6 +32,8 @@ class Outbox {
   std::string_view due(Instant now);
   // Drops the first `bytes` of the due bytes, which have been written.
   void consume(size_t bytes);
+  // Removes all the due bytes, and returns them.
+  std::string take_due();
 
   // When more will fall due, or kNever.
   Instant next_release() const { return holds_.empty() ? kNever : holds_.front().until; }
@@ -53,6 +57,9 @@ class Link {
  public:
   // `peer` is the other end's address. `delay` is how long this side wants each frame held.
   Link(std::string peer, Duration delay) : peer_(std::move(peer)), delay_(delay) {}
+  Link(Link&&) = default;
+  Link& operator=(Link&&) = delete;
+  ~Link();
 
   // `tls` is null for a link in the clear.
   void attach_dialled(Descriptor socket, const TlsContext* tls);
@@ -75,10 +82,14 @@ class Link {
   void note_hang_up() { hung_up_ = true; }
 
   void enqueue(std::string_view packet) { outbox_.add(packet); }
-  // Writes what is due with one system call. Returns when more falls due, or kNever.
-  Instant write(Instant now);
+  // Writes what is due, or leaves that to `sender` unless it is null. Returns when to call again,
+  // or kNever.
+  Instant write(Instant now, Sender* sender);
   size_t arriving_bytes() const { return reader_.gathered_bytes(); }
-  size_t backlog() const { return outbox_.size() + (tls_ ? tls_->output().size() : 0); }
+  size_t backlog() const {
+    if (outlet_) return outbox_.size() + outlet_->backlog();
+    return outbox_.size() + (tls_ ? tls_->output().size() : 0);
+  }
   // The memory that the peer makes this side keep, by not reading or by not finishing a frame.
   size_t held_bytes() const { return backlog() + reader_.gathered_bytes(); }
 
@@ -99,7 +110,7 @@ class Link {
   std::optional<std::string_view> receive(std::span<char> buffer);
   bool read_encrypted(std::span<char> buffer);
   void note_decrypted(std::string_view bytes);
-  void write_encrypted(Instant now);
+  void note_failed_write();
   bool transmit_encrypted();
   void greet();
   void note_greeting(const Greeting& greeting);
@@ -115,6 +126,8 @@ class Link {
   std::unique_ptr<HandshakeWorker::Step> step_;
   FrameReader reader_;
   Outbox outbox_;
+  // Null until the first write after the greetings.
+  std::shared_ptr<Outlet> outlet_;
   bool accepted_ = false;
   bool has_sent_ = false;
   bool greeted_ = false;

@@ -117,6 +117,12 @@ Descriptor accept_from(const Descriptor& listener, Endpoint& from, Duration sile
   return connection;
 }
 
+std::optional<size_t> send_some(int socket, std::string_view bytes) {
+  const ssize_t sent = send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  if (sent >= 0) return sent;
+  return errno == EAGAIN ? std::optional<size_t>(0) : std::nullopt;
+}
+
 Duration time_since_upload_moved(const Descriptor& socket) {
   // More than the ordinary requests of one round trip.
   constexpr int kManyBytes = 8 << 10;

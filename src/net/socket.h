@@ -58,4 +58,7 @@ Descriptor accept_from(const Descriptor& listener, Endpoint& from, Duration sile
 // acknowledged some. Otherwise, or if it has stopped taking them, Duration::max().
 Duration time_since_upload_moved(const Descriptor& socket);
 
+// Returns how many bytes the socket had room for, or nothing if the connection has failed.
+std::optional<size_t> send_some(int socket, std::string_view bytes);
+
 }  // namespace roamtree::net

@@ -1,0 +1,100 @@
+#include "net/sender.h"
+
+#include <pthread.h>
+#include <sched.h>
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+namespace roamtree::net {
+namespace {
+
+// A few dozen turns of a busy loop.
+constexpr Duration kJudgementInterval = 50ms;
+// Longer than a slow machine needs to wake a thread and write a turn's packets.
+constexpr Duration kTimeForBatch = 1500us;
+// How long the thread is left alone after it has been late with most of its batches.
+constexpr Duration kRest = 1s;
+
+bool may_use_several_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) != 0 || CPU_COUNT(&cores) > 1;
+}
+
+}  // namespace
+
+Sender::Sender(const Clock& clock, double least_share)
+    : clock_(clock),
+      least_share_(least_share),
+      judged_at_(clock.now()),
+      thread_([this] { run(); }) {}
+
+Sender::~Sender() {
+  {
+    const std::scoped_lock lock(mutex_);
+    is_stopping_ = true;
+  }
+  has_work_.notify_one();
+  thread_.join();
+}
+
+bool Sender::begin(Instant now, Duration loop_busy) {
+  if (now >= due_at_) take_back();
+  if (now >= judged_at_ + kJudgementInterval) judge(now, loop_busy);
+  return is_used_;
+}
+
+void Sender::judge(Instant now, Duration loop_busy) {
+  const Duration busy = loop_busy + busy_.load(std::memory_order_relaxed);
+  const double share = 1.0 * (busy - std::exchange(busy_at_judgement_, busy)) /
+                       (now - std::exchange(judged_at_, now));
+  if (2 * std::exchange(late_batches_, 0) > std::exchange(batches_, 0) + 1) {
+    rests_until_ = now + kRest;
+  }
+  is_used_ = share >= least_share_ && now >= rests_until_ && may_use_several_cores();
+}
+
+void Sender::start(Instant now) {
+  if (added_.empty()) return;
+  writes_ += added_.size();
+  batches_++;
+  {
+    const std::scoped_lock lock(mutex_);
+    if (queue_.empty()) due_at_ = now + kTimeForBatch;
+    std::ranges::move(added_, std::back_inserter(queue_));
+  }
+  added_.clear();
+  has_work_.notify_one();
+}
+
+void Sender::take_back() {
+  due_at_ = kNever;
+  std::unique_lock lock(mutex_);
+  if (!queue_.empty()) late_batches_++;
+  write_queue(lock);
+}
+
+void Sender::run() {
+  pthread_setname_np(pthread_self(), "sender");
+  std::unique_lock lock(mutex_);
+  while (true) {
+    has_work_.wait(lock, [&] { return is_stopping_ || !queue_.empty(); });
+    if (is_stopping_) return;
+    const Instant began = clock_.now();
+    write_queue(lock);
+    busy_.store(busy_.load() + (clock_.now() - began), std::memory_order_relaxed);
+  }
+}
+
+void Sender::write_queue(std::unique_lock<std::mutex>& lock) {
+  while (!queue_.empty()) {
+    const std::shared_ptr<Outlet> outlet = std::move(queue_.front());
+    queue_.pop_front();
+    lock.unlock();
+    outlet->finish();
+    lock.lock();
+  }
+}
+
+}  // namespace roamtree::net
