@@ -106,6 +106,8 @@ class Peers {
     std::string encoded;
     // How long that was in the last packet.
     size_t last_encoded_bytes = 0;
+    // About what it has been sent in the last 50 ms before that packet left.
+    size_t lately_sent_bytes = 0;
     int continuations = 0;
     // Whether the peer itself should answer any of them.
     bool asks = false;

@@ -29,6 +29,9 @@ constexpr size_t kMostUnreadByServer = kMaxPacketBytes;
 constexpr size_t kQueueBytes = 256 << 10;
 constexpr Duration kQueueTime = 100ms;
 constexpr Duration kDistanceLife = 1s;
+// Besides that, the next packet may hold what the link has lately carried in this time. One that
+// carries hundreds of thousands of answers a second needs it in every turn, and any after a stall.
+constexpr Duration kTimeInPacket = 50ms;
 // An answer this short, such as a refusal, is never dropped. It costs little more than its request
 // did, and spares its caller a timeout.
 constexpr size_t kShortAnswerBytes = 128;
@@ -176,7 +179,9 @@ bool Transport::would_clog(PeerId peer, const pb::Continuation& continuation) co
   const Priority shares = continuation.priority() + 1;
   const Peer* found = find(peer);
   if (found == nullptr || found->address.empty()) return false;
-  if (unread_by(*found) + found->encoded.size() > shares * kQueueBytes) return true;
+  const size_t owed = found->encoded.size();
+  const size_t beyond_habit = owed - std::min(owed, found->lately_sent_bytes);
+  if (unread_by(*found) + beyond_habit > shares * kQueueBytes) return true;
   // The kernels' buffers may hold seconds' worth, and only the round trip shows that.
   const std::optional<Distance> distance = found->clock.distance();
   return distance && distance->round_trip > 2 * found->path.round_trip() + shares * kQueueTime &&
@@ -267,6 +272,9 @@ void Transport::send(Peer& peer, Instant now) {
       send_in_parts(peer, link);
     }
   }
+  const Duration remembered = kTimeInPacket - std::min(now - peer.sent_at, kTimeInPacket);
+  peer.lately_sent_bytes =
+      peer.lately_sent_bytes * remembered / kTimeInPacket + peer.encoded.size();
   clear_messages(peer);
   peer.due_at = kNever;
 }

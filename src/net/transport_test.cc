@@ -108,6 +108,27 @@ TEST_F(TransportTest, EachPriorityBelowTheTopAllowsALongerQueue) {
   EXPECT_FALSE(transport.would_clog(server, continuation));
 }
 
+TEST_F(TransportTest, APacketNoLargerThanTheLinkHasBeenCarryingIsNoQueue) {
+  pb::Continuation greedy;
+  greedy.set_priority(0);
+  const std::string replies(200 << 10, 'x');
+  const auto owe = [&](int count) {
+    for (; count > 0; count--) transport.post_replies(server, flow::Urgency::kAtOnce, replies);
+    return transport.would_clog(server, greedy);
+  };
+  EXPECT_TRUE(owe(2));
+  for (int turn = 0; turn < 20; turn++) {
+    transport.flush();
+    clock.elapsed += 5ms;
+    EXPECT_FALSE(owe(1));
+  }
+  EXPECT_FALSE(owe(5));
+  network.unread_bytes = 300 << 10;
+  EXPECT_TRUE(owe(0));
+  network.unread_bytes = 0;
+  EXPECT_TRUE(owe(10));
+}
+
 TEST_F(TransportTest, SendsOnePacketForEachPeerAndTurn) {
   transport.to(server).add_replies();
   transport.to(server).add_replies();
