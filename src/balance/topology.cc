@@ -251,23 +251,4 @@ pb::Topology choose_topology(const pb::Topology& current, Servers servers, Deman
   return next;
 }
 
-std::map<PeerId, std::vector<PeerId>> even_out_clients(const pb::Topology& topology,
-                                                       Servers servers) {
-  std::vector<std::pair<uint32_t, PeerId>> shares;
-  for (const TopologyServer* relay : relays_of(topology, servers)) {
-    shares.emplace_back(relay->callers.attached(), relay->id);
-  }
-  // This bounds the work and the advice, whatever the reports say.
-  constexpr int kMostTransfers = 1000;
-  std::map<PeerId, std::vector<PeerId>> transfers;
-  for (int count = 0; count < kMostTransfers && !shares.empty(); count++) {
-    const auto [fewest, most] = std::ranges::minmax_element(shares);
-    if (most->first - fewest->first <= 1 + most->first / 32) break;
-    most->first--;
-    fewest->first++;
-    transfers[most->second].push_back(fewest->second);
-  }
-  return transfers;
-}
-
 }  // namespace roamtree::balance

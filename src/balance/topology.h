@@ -14,7 +14,6 @@
 #pragma once
 
 #include <array>
-#include <map>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -87,9 +86,5 @@ enum class Stillness : uint8_t {
 // `demand` is the highest of late.
 pb::Topology choose_topology(const pb::Topology& current, std::span<const TopologyServer> servers,
                              Demand demand, Stillness stillness, const TopologySettings& settings);
-
-// For each relay that has more than its share of the clients, where to send the others.
-std::map<PeerId, std::vector<PeerId>> even_out_clients(const pb::Topology& topology,
-                                                       std::span<const TopologyServer> servers);
 
 }  // namespace roamtree::balance

@@ -15,6 +15,8 @@ namespace {
 
 // A server's figures are the means of about this many reports.
 constexpr int kReportsInMean = 8;
+// Clients are cheap to move, so they follow a shorter mean.
+constexpr int kReportsInWait = 3;
 // One stall of a machine counts for no more than this.
 constexpr Duration kLongestCountedDelay = 20ms;
 // After this many report periods, clients have done as they were told, and the reports show it.
@@ -37,7 +39,7 @@ void TopologyPlanner::hear(const pb::Report& report, const pb::Directory& direct
   const PeerId id = server_id(report.server().address());
   const bool is_first = !heard_.contains(id);
   if (is_first && heard_.size() >= kMaxServers) return;
-  auto& [server, heard_at] = heard_[id];
+  auto& [server, heard_at, wait] = heard_[id];
   heard_at = now;
   server.id = id;
   server.leads = !report.groups().empty();
@@ -48,6 +50,7 @@ void TopologyPlanner::hear(const pb::Report& report, const pb::Directory& direct
   add_to_mean(server.busy, signal.busy, is_first);
   add_to_mean(server.work, signal.work(), is_first);
   add_to_mean(server.delay, std::min(signal.late + signal.network, kLongestCountedDelay), is_first);
+  wait += (std::min(signal.delay(), kLongestCountedDelay) - wait) / kReportsInWait;
   add_to_mean(server.packet_cost, signal.cost(flow::Work::kPacket), is_first);
 
   const pb::Topology& topology = directory.topology();
@@ -122,7 +125,7 @@ std::optional<pb::Topology> TopologyPlanner::plan(const pb::Directory& directory
     return next;
   }
   if (now - std::max(changed_at_, transferred_at_) >= period * kPeriodsPerTransfer) {
-    transfers_ = even_out_clients(next, servers);
+    transfers_ = share_out_clients(shares_in(next));
     if (!transfers_.empty()) {
       transfers_serial_ = random_.nonzero();
       transferred_at_ = now;
@@ -160,6 +163,17 @@ std::vector<TopologyServer> TopologyPlanner::candidates(const pb::Directory& dir
     server.fellows = std::move(fellows[server.id]);
   }
   return servers;
+}
+
+std::vector<RelayShare> TopologyPlanner::shares_in(const pb::Topology& topology) const {
+  std::vector<RelayShare> shares;
+  for (const uint64_t relay : topology.relays()) {
+    const auto found = heard_.find(PeerId{relay});
+    if (found == heard_.end()) continue;
+    const Heard& heard = found->second;
+    shares.push_back({PeerId{relay}, heard.server.callers.attached(), heard.wait});
+  }
+  return shares;
 }
 
 Demand TopologyPlanner::highest_demand(Demand present, Instant now) {

@@ -10,6 +10,7 @@
 #include <array>
 #include <optional>
 
+#include "balance/client_shares.h"
 #include "balance/settings.h"
 #include "balance/topology.h"
 #include "base/random.h"
@@ -38,10 +39,13 @@ class TopologyPlanner {
   struct Heard {
     TopologyServer server;
     Instant at{};
+    // As in RelayShare.
+    Duration wait{};
   };
 
   bool hears_most(const pb::Directory& directory) const;
   std::vector<TopologyServer> candidates(const pb::Directory& directory) const;
+  std::vector<RelayShare> shares_in(const pb::Topology& topology) const;
   Demand highest_demand(Demand present, Instant now);
 
   const Settings& settings_;
@@ -57,7 +61,7 @@ class TopologyPlanner {
   std::array<Demand, 2> peaks_{};
   Instant stretch_began_{};
 
-  std::map<PeerId, std::vector<PeerId>> transfers_;
+  ClientTransfers transfers_;
   uint64_t transfers_serial_ = 0;
   Instant transferred_at_{};
 };

@@ -66,6 +66,9 @@ class TopologyTest : public ::testing::Test {
         pb::PlannerAdvice advice;
         if (server_id(directory.servers(index).address()) == silent) continue;
         planner->hear(report_of(index), directory, now, advice);
+        if (const int count = advice.client_transfers().to_size(); count > 0) {
+          sent_away[server_id(directory.servers(index).address())] = count;
+        }
       }
       if (const std::optional<pb::Topology> next = planner->plan(directory, now)) {
         *directory.mutable_topology() = *next;
@@ -95,6 +98,7 @@ class TopologyTest : public ::testing::Test {
   PeerId silent = kNobody;
   PeerId delayed = kNobody;
   PeerId robbed = kNobody;
+  std::map<PeerId, int> sent_away;
 };
 
 TEST_F(TopologyTest, FewClientsOrIdleOnesGoDirect) {
@@ -174,6 +178,14 @@ TEST_F(TopologyTest, OnlyALostOrSlowRelayIsReplaced) {
   EXPECT_EQ(topology().relays_size(), 20);
 }
 
+TEST_F(TopologyTest, ASlowRelayIsToldToSendItsClientsAwayLongBeforeItIsReplaced) {
+  surge();
+  delayed = PeerId{topology().relays(5)};
+  EXPECT_EQ(run_for(1500ms), 0);
+  ASSERT_EQ(sent_away.size(), 1);
+  EXPECT_EQ(sent_away[delayed], 20);
+}
+
 TEST_F(TopologyTest, RelaysThatAreShortOfTimeGetCompany) {
   surge();
   rate = 4'200'000;
@@ -233,20 +245,6 @@ TEST(ChooseTopology, ASmallClustersGapFollowsWhatItsPacketsCost) {
     EXPECT_EQ(choose_topology(fixed, servers, {.clients = 200}, Stillness::kSettled, {}).gap_us(),
               gap_us);
   }
-}
-
-TEST(EvenOutClients, MovesOnlyTheSurplus) {
-  pb::Topology topology;
-  std::vector<TopologyServer> servers;
-  for (const uint32_t attached : {30, 20, 12, 18}) {
-    servers.push_back({.id = PeerId{attached}});
-    servers.back().callers.set_attached(attached);
-    topology.add_relays(attached);
-  }
-  const auto transfers = even_out_clients(topology, servers);
-  ASSERT_EQ(transfers.size(), 1);
-  EXPECT_EQ(std::ranges::count(transfers.at(PeerId{30}), PeerId{12}), 8);
-  EXPECT_EQ(std::ranges::count(transfers.at(PeerId{30}), PeerId{18}), 2);
 }
 
 }  // namespace

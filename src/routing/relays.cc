@@ -21,6 +21,8 @@ constexpr Duration kLeastStall = 5ms;
 constexpr int kWaitMemory = 64;
 // What is assumed of a new relay, whose link may yet have to be opened.
 constexpr Duration kFirstWait = 40ms;
+// Nobody watches the former relay for stalls, so the client stays with it no longer than this.
+constexpr Duration kLongestHandover = 100ms;
 
 // At most one attempt in so many is repeated, and only so many repeats can be saved up.
 constexpr uint64_t kAttemptsPerRepeat = 10;
@@ -62,11 +64,14 @@ void Relays::transfer(PeerId from, PeerId relay) {
   if (from != first_ || relay == first_ || std::ranges::count(listed_, relay) == 0) return;
   RT_REACHED("relay: a client was sent to another");
   take_first(relay);
+  former_ = from;
   choose_ways();
 }
 
 void Relays::take_first(PeerId relay) {
   first_ = relay;
+  former_ = kNobody;
+  leaves_former_at_ = kNever;
   second_ = draw_second();
   waiting_since_ = kNever;
   longest_wait_ = std::max(longest_wait_, kFirstWait);
@@ -88,6 +93,7 @@ PeerId Relays::draw_second() {
 
 bool Relays::review(Instant now) {
   if (first_ == kNobody) return false;
+  leave_former_when_ready(now);
   const bool had_stalled = has_stalled_;
   if (waiting_since_ != kNever && transport_.unanswered_since(first_) != waiting_since_) {
     // One stall teaches little, but the patience soon grows to fit a link that is always slow.
@@ -99,11 +105,18 @@ bool Relays::review(Instant now) {
   return has_stalled_ && !had_stalled && usual_ != first_;
 }
 
+void Relays::leave_former_when_ready(Instant now) {
+  if (former_ == kNobody) return;
+  leaves_former_at_ = std::min(leaves_former_at_, now + kLongestHandover);
+  if (now >= leaves_former_at_ || transport_.silence_of(first_) < kLongestHandover)
+    former_ = kNobody;
+}
+
 void Relays::choose_ways() {
   const auto if_present = [&](PeerId relay) {
     return relay != kNobody && directory_.seems_present(relay) ? relay : kNobody;
   };
-  usual_ = if_present(first_);
+  usual_ = if_present(former_ != kNobody ? former_ : first_);
   other_ = if_present(second_);
   if (other_ != kNobody && (usual_ == kNobody || has_stalled_)) usual_ = other_;
 }

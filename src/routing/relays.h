@@ -3,8 +3,8 @@
 // A *relay* is a server that gathers its clients' operations into one packet for each home. A
 // client sends everything through its *first* relay, and keeps a *second* in reserve, in another
 // zone if there is one. It draws both at random, and keeps them for as long as they are listed.
-// Chance alone leaves some relays with far more clients than others, so a relay may tell a client
-// to take another.
+// A relay that is slow, or has too many clients, may tell one to take another. The client's calls
+// follow once the link to that one is open.
 //
 // A relay that is silent for much longer than usual, while it owes answers, has *stalled*. The
 // client then uses the second until the first is heard again, and sends the calls that were out
@@ -65,6 +65,7 @@ class Relays {
  private:
   void take_first(PeerId relay);
   PeerId draw_second();
+  void leave_former_when_ready(Instant now);
   void choose_ways();
   Duration patience() const;
 
@@ -75,6 +76,9 @@ class Relays {
   std::vector<PeerId> listed_;
   PeerId first_ = kNobody;
   PeerId second_ = kNobody;
+  // The relay that the client is leaving, and when it will have left at the latest.
+  PeerId former_ = kNobody;
+  Instant leaves_former_at_ = kNever;
   // Those of the two that can be used now, the better one first.
   PeerId usual_ = kNobody;
   PeerId other_ = kNobody;

@@ -81,6 +81,9 @@ TEST_F(RelaysTest, OnlyItsOwnRelayCanSendItOnAndOnlyToAListedOne) {
   relays.transfer(server_id("a:1"), server_id("c:1"));
   EXPECT_EQ(relays.first(), server_id("a:1"));
   relays.transfer(server_id("a:1"), server_id("b:1"));
+  relays.review(clock.now());
+  EXPECT_EQ(relays.relay_for(Way::kUsualRelay), server_id("a:1")) << "until the link is open";
+  hear_first();
   EXPECT_EQ(relays.relay_for(Way::kUsualRelay), server_id("b:1"));
   EXPECT_EQ(relays.relay_for(Way::kOtherRelay), server_id("a:1"));
 }
