@@ -349,21 +349,20 @@ class Simulation {
   // The checker lets a hold last for ever. Here each must go, unread, and nothing else with it.
   std::string outlast_holds() {
     if (model_.workload.holds == 0) return "";
-    const WrittenHolds holds(cluster_.history());
+    WrittenHolds holds(cluster_.history());
     const auto last_scan = std::ranges::find_if(cluster_.history().calls, [](const Call& call) {
       return call.final && call.kind == Kind::kScan && !call.scan.reverse;
     });
-    std::set<std::string> ending;
     for (const RowView view : last_scan->result.rows) {
       const Row row(view);
       if (!holds.explains_expiry_of(view)) return misdated(row);
-      if (row.expires_at && !holds.is_retimed(row.key)) ending.insert(row.value);
+      holds.note_before_the_end(view);
     }
 
     if (std::string failure = pass_the_time_of_holds(); !failure.empty()) return failure;
     const auto all_gone = [&] { return std::ranges::none_of(cluster_.servers(), stores_holds); };
     if (!cluster_.wait_until(all_gone, kRecoveryLimit)) return "A hold outlived its time.";
-    return scan_after_holds(holds, ending);
+    return scan_after_holds(holds);
   }
 
   // Groups take no jump for time that has passed. They move the ends of their holds by it, so those
@@ -380,11 +379,11 @@ class Simulation {
   }
 
   // The checker judges the other rows, since an unknown write may land even after the final reads.
-  std::string scan_after_holds(const WrittenHolds& holds, const std::set<std::string>& ended) {
+  std::string scan_after_holds(const WrittenHolds& holds) {
     std::string failure = demand_answers({{.kind = Kind::kScan, .scan = {.timeout = kCallLimit}}});
     for (const RowView view : cluster_.history().calls.back().result.rows) {
       const Row row(view);
-      if (ended.contains(row.value)) return fmt::format("Key {} outlived its time.", row.key);
+      if (holds.should_have_ended(view)) return fmt::format("Key {} outlived its time.", row.key);
       if (!holds.explains_expiry_of(view)) return misdated(row);
     }
     return failure.empty() ? cluster_.check_history() : failure;

@@ -19,12 +19,21 @@ class WrittenHolds {
   bool is_retimed(std::string_view key) const {
     return made_holds_.contains(key) || made_permanent_.contains(key);
   }
+  // Give the first each row before the time of all holds passes, and ask the second afterwards.
+  void note_before_the_end(const RowView& row) {
+    if (row.expires_at && !is_retimed(row.key)) ending_.emplace(row.value);
+  }
+  // A claim gives one value to several keys, of which a touch may keep just one.
+  bool should_have_ended(const RowView& row) const {
+    return ending_.contains(row.value) && !is_retimed(row.key);
+  }
 
  private:
   using Strings = std::set<std::string, std::less<>>;
 
-  // The values that were written with a time to live.
+  // The values that were written with a time to live, and those of them that are about to end.
   Strings values_;
+  Strings ending_;
   // The keys that a touch or an add named with a time to live, and without.
   Strings made_holds_;
   Strings made_permanent_;
