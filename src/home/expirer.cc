@@ -133,7 +133,28 @@ void Expirer::sweep(std::vector<KeyRange>& leaves, Instant now) {
   rest_until_ = cursor_.empty() ? now + settings_.interval : now;
 }
 
-void Expirer::erase(const std::vector<KeyRange>& leaves) {
+// A pinned row stays until its intent is resolved, so to log its erasure would only fill the log.
+bool Expirer::are_all_expired_rows_pinned(const KeyRange& keys) const {
+  const group::Group& group = leadership_.group();
+  const Position at{keys.low};
+  const group::OwnedBranch* owned = group.owned_branches().find(at);
+  const tree::Node* leaf =
+      owned != nullptr ? tree::descend(leadership_.nodes(), owned->branch, at) : nullptr;
+  if (leaf == nullptr) return false;
+  for (size_t index = 0; index < leaf->count(); index++) {
+    if (tree::has_expired(leaf->expiry_at(index), time_ms()) &&
+        !group.intents().keeps(leaf->key_at(index))) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void Expirer::erase(std::vector<KeyRange>& leaves) {
+  if (leadership_.group().intents().has_pins()) {
+    std::erase_if(leaves,
+                  [this](const KeyRange& keys) { return are_all_expired_rows_pinned(keys); });
+  }
   if (leaves.empty()) return;
 
   pb::Command command;

@@ -82,7 +82,8 @@ class Expirer {
   Instant next_sweep_at() const;
   Duration pause_per_leaf(float highest_price) const;
   void sweep(std::vector<KeyRange>& leaves, Instant now);
-  void erase(const std::vector<KeyRange>& leaves);
+  bool are_all_expired_rows_pinned(const KeyRange& keys) const;
+  void erase(std::vector<KeyRange>& leaves);
 
   const ExpirySettings& settings_;
   Leadership& leadership_;

@@ -25,7 +25,7 @@ bool is_out_of_time(size_t tried, const Clock& clock, const WaitBudget& budget) 
 }  // namespace
 
 Instant WaitQueue::add(pb::Continuation& continuation, raft::ReadTicket ticket) {
-  if (is_full(continuation.priority())) {
+  if (is_full_for(continuation)) {
     responder_.reject(continuation, pb::Reply::OVERLOADED);
     return kNever;
   }
@@ -44,10 +44,16 @@ Duration WaitQueue::longest_wait(const pb::Continuation& continuation) const {
   return std::min(timeout / 2, settings_.max_wait);
 }
 
-bool WaitQueue::is_full(net::Priority priority) const {
+// What ends an intent has room beyond any caller's, since callers may be waiting for just that.
+bool WaitQueue::is_full_for(const pb::Continuation& continuation) const {
+  const bool ends_intent =
+      continuation.write().kind() == pb::Write::RESOLVE || continuation.has_outcome_query();
+  const auto room = [&](size_t usual) {
+    return ends_intent ? 2 * usual : net::with_reserve(usual, continuation.priority());
+  };
   return RT_REACHED_IF("bound: operations in a wait queue",
-                       waiting_.size() >= net::with_reserve(settings_.max_waiting, priority)) ||
-         (budget_->bytes >= net::with_reserve(settings_.max_waiting_bytes, priority) &&
+                       waiting_.size() >= room(settings_.max_waiting)) ||
+         (budget_->bytes >= room(settings_.max_waiting_bytes) &&
           RT_REACHED_IF("bound: bytes in wait queues",
                         bytes_ >= settings_.max_waiting_bytes / kAssuredShares));
 }

@@ -62,7 +62,7 @@ class WaitQueue {
     raft::ReadTicket ticket;
   };
 
-  bool is_full(net::Priority priority) const;
+  bool is_full_for(const pb::Continuation& continuation) const;
   Duration longest_wait(const pb::Continuation& continuation) const;
   void release(size_t bytes);
   void keep_or_reject(Waiting&& waiting, Instant now);

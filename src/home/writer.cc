@@ -168,9 +168,8 @@ bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& own
     responder_.reject(continuation, pb::Reply::OVERLOADED);
     return true;
   }
-  log(continuation, leaf, planted(Bug::kCountTtlFromGroupTime) ? 0 : ttl_from_ms, coordination,
-      now);
-  return true;
+  return log(continuation, leaf, planted(Bug::kCountTtlFromGroupTime) ? 0 : ttl_from_ms,
+             coordination, now);
 }
 
 bool Writer::may_log(const pb::Continuation& continuation, const group::OwnedBranch& owned) {
@@ -222,7 +221,9 @@ bool Writer::may_conflict(const pb::Continuation& continuation) const {
                                               recorded);
 }
 
-void Writer::log(pb::Continuation& continuation, const tree::Node* leaf, uint64_t ttl_from_ms,
+// A resolution waits for room in the log, and is then the first to get it. Other writes are
+// refused.
+bool Writer::log(pb::Continuation& continuation, const tree::Node* leaf, uint64_t ttl_from_ms,
                  std::string_view coordination, Instant now) {
   auto write = group::LoggedWrite::of(continuation.key(), continuation.write(), ttl_from_ms);
   write.coordination = coordination;
@@ -230,14 +231,17 @@ void Writer::log(pb::Continuation& continuation, const tree::Node* leaf, uint64_
   const std::optional<replica::LogIndex> index =
       write.fits_in_batch() ? leadership_.propose(write) : propose_alone(continuation, ttl_from_ms);
   if (!index) {
+    if (write.kind == pb::Write::RESOLVE) return false;
     outages_.note_refusal(leadership_.replica(), continuation, pb::Outage::LOG_FULL, now);
-    return responder_.reject(continuation, pb::Reply::OVERLOADED);
+    responder_.reject(continuation, pb::Reply::OVERLOADED);
+    return true;
   }
   counters_.count_write(continuation.write().kind());
   if (may_hold(continuation)) expirer_.note_holds(most_stored_bytes(continuation));
   if (continuation.write().has_leaf()) contention_.logged(continuation);
   if (walk::is_load(continuation)) spreader_.logged(continuation);
   logged_.add(*index, continuation, now, ttl_from_ms);
+  return true;
 }
 
 std::optional<replica::LogIndex> Writer::propose_alone(const pb::Continuation& continuation,

@@ -124,7 +124,7 @@ class Writer {
   bool awaits_ended_holds(const pb::Continuation& travel) const;
   bool may_conflict(const pb::Continuation& continuation) const;
   // `leaf` covers the key, and is null if it is not in memory.
-  void log(pb::Continuation& continuation, const tree::Node* leaf, uint64_t ttl_from_ms,
+  bool log(pb::Continuation& continuation, const tree::Node* leaf, uint64_t ttl_from_ms,
            std::string_view coordination, Instant now);
   std::optional<replica::LogIndex> propose_alone(const pb::Continuation& continuation,
                                                  uint64_t ttl_from_ms);

@@ -54,14 +54,15 @@ void Detours::note_timeout(PeerId server, Instant sent_at) {
   if (requests.answered_at <= sent_at) requests.avoided_until = clock_.now() + kAvoidance;
 }
 
-// If all the members are avoided, they take turns.
+// A member that is cut off from its leader knows of none, and asks another member too. If all the
+// members are avoided, they take turns.
 PeerId Detours::way_to(GroupId group, PeerId server, Random& random) const {
   const Instant now = clock_.now();
   const auto usable_at = [&](PeerId member) {
     const auto found = requests_.find(member);
     return found == requests_.end() ? now : std::max(now, found->second.avoided_until);
   };
-  if (usable_at(server) == now) return server;
+  if (usable_at(server) == now && !transport_.is_down(server)) return server;
   std::vector<PeerId> members = directory_.members_of(group);
   std::erase_if(members, [&](PeerId member) {
     return member == transport_.self() || transport_.is_down(member);

@@ -20,6 +20,11 @@ inline bool is_prepare(const Message& message) {
   return message.continuation().write().kind() == pb::Write::PREPARE;
 }
 
+inline bool tells_of_an_intent(const Message& message) {
+  pb::PartResult result;
+  return result.ParseFromString(message.reply().value()) && result.intent() != 0;
+}
+
 // A resolution, or the question that leads to one.
 inline bool is_resolving(const Message& message) {
   return message.continuation().write().kind() == pb::Write::RESOLVE ||
@@ -29,6 +34,8 @@ inline bool is_resolving(const Message& message) {
 // The keys below "m", those below "t", and the rest have homes on three different servers.
 class AtomicStory : public testing::Test {
  protected:
+  explicit AtomicStory(ClusterSettings chosen = settings()) : cluster(std::move(chosen)) {}
+
   static ClusterSettings settings() {
     ClusterSettings settings = eager_to_mirror();
     // Small branches are left where the story puts them.
@@ -104,13 +111,11 @@ class AtomicStory : public testing::Test {
   Trap& hold_answers_to_prepares() {
     return cluster.intercept([from = cluster.home_of("m").host().address(),
                               to = cluster.home_of("a").host().address()](const Message& message) {
-      pb::PartResult result;
-      return message.from == from && message.to == to &&
-             result.ParseFromString(message.reply().value()) && result.intent() != 0;
+      return message.from == from && message.to == to && tells_of_an_intent(message);
     });
   }
 
-  Cluster cluster{settings()};
+  Cluster cluster;
   SimulatedClient& alice = cluster.add_client();
   SimulatedClient& bob = cluster.add_client();
 

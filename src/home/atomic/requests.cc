@@ -27,11 +27,13 @@ void Requests::send(pb::Continuation request, uint32_t timeout_ms, Handler handl
 
 void Requests::flush() {
   for (Unsent& unsent : std::exchange(unsent_, {})) {
-    walker_.request(unsent.request, unsent.timeout_ms,
-                    [alive = std::weak_ptr(alive_),
-                     handler = std::move(unsent.handler)](const pb::Reply& reply) {
-                      if (!alive.expired()) handler(reply);
-                    });
+    auto handler = [&walker = walker_, alive = std::weak_ptr(alive_), key = unsent.request.key(),
+                    senders_handler = std::move(unsent.handler)](const pb::Reply& reply) {
+      if (!alive.expired()) senders_handler(reply);
+      // Only the key's home corrects a route, and a wrong route may never lead there.
+      if (reply.status() == pb::Reply::UNAVAILABLE) walker.refresh_routes_at(Position{key});
+    };
+    walker_.request(unsent.request, unsent.timeout_ms, std::move(handler));
   }
 }
 
