@@ -43,5 +43,5 @@ Every upgrade with all machines off, and every old directory, would get back hol
 `TimeInAnUpgrade.*` and `TimeInAnUpgradeOfMany.*` have the three old stories again, with their assertions against an early end, and the two schedules above. The 80 storms below level 4 now have reboots.
 `test_one_reboot_into_the_new_program_ends_no_hold` runs beside the real 0.4.0, and reboots the home or a follower. Its first version passed without the fix: with all three members up, 0.4.0 logs the lead of the right clock, and so protects the hold itself. That member is now away.
 
-Two stories allow more lateness than they did. `NorDoesAMachineThatWasPausedDuringAReboot` allows the 15 s that only one clock measured, as level 4 does: ending on time there was the bug.
+Two stories allowed more lateness than they had, until [that was mended](late-holds-with-right-clocks.md). `NorDoesAMachineThatWasPausedDuringAReboot` allows the 15 s that only one clock measured, as level 4 does: ending on time there was the bug.
 `AndRebootsInTurnAfterACorrection` allows 2 s, since a clock that is an hour behind cannot be lifted, and so the last reboot is an outage.

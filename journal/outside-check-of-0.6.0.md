@@ -1,7 +1,7 @@
 # The outside check of 0.6.0
 
 **On commit ef6035b, no write was lost, none ran twice, no read was stale and no hold ended early,** in 27.8 million calls under 814 faults.
-One promise broke, and is not mended: in one upgrade from 0.4.0, five writes met holds 7 to 20 ms after their end (G25).
+One promise broke, and was [mended later](late-holds-with-right-clocks.md), as were the three tests that had been loosened: in one upgrade from 0.4.0, five writes met holds 7 to 20 ms after their end (G25).
 I3 broke twice within the limits that the documents admit. 82 promises held, and none went unexercised. `all` exited with 1.
 The check now covers relays for all traffic, witnesses, unlogged losers, and upgrades from 0.5.0 and 0.4.0, with TLS and without.
 It was run once, by somebody who wrote none of the release, and no run was repeated.

@@ -18,7 +18,7 @@
 //
 // 3. Anchoring (home/timekeeper.h). The home anchors a member that is new, has rebooted or has
 //    strayed, at no later a time than most votes have reached. So that never advances the time. Of
-//    two votes that differ, it is the later that moves.
+//    two votes that differ, the later moves, unless it is vouched for as in step 4.
 //
 // 4. Outages. If most members have no vote, nobody has measured the time since the last stamp. The
 //    group logs how far synchronised wall clocks (as the kernel reports them) are ahead of its
@@ -42,8 +42,8 @@
 //
 // 7. The upgrade from release 0.4.0 (home/older_homes.h). All this holds below the feature level
 //    kAnchoredTime too, but an older program may lead next, and it takes every offset as zero. So
-//    no offset is above zero, no hold is dated before the time that such a home would go by, and
-//    the time is relabelled only to catch up with that.
+//    an offset above zero lapses once such a home may have led. No hold is dated before the time
+//    that it would go by, and the time is relabelled only to catch up with that, at once.
 //
 // What the time decides. A row is erased, by a logged command, once the group's time has reached
 // the row's expiry time. Every request ID holds the *date* on which it was made. The *horizon* is

@@ -15,9 +15,9 @@
 // time was not. So until such rows have ended, holds go back no further than they have been moved
 // ahead since the load.
 //
-// A move leaves the ends of its holds in doubt by a few milliseconds. Distant ends are not changed
-// for that, so that dumps and backups agree. The group *owes* them that time instead, and stamps
-// that much less while they fall due.
+// A move leaves the ends of its holds in doubt by a few milliseconds. Ends over a second away are
+// not changed for that, so that dumps and backups agree. The group *owes* them that time instead,
+// and stamps that much less while they fall due.
 #pragma once
 
 #include <cstdint>

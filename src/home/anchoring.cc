@@ -30,10 +30,28 @@ Anchoring::Bounds Anchoring::bounds() const {
   if (!cast.has_majority()) return logged;
   const int64_t least_ms = cast.reached_by_most(&Votes::Vote::least_ahead_ms);
   const int64_t most_ms = cast.reached_by_most(&Votes::Vote::most_ahead_ms);
-  if (most_ms + kClockToleranceMs < logged_ms_) return logged;
   const std::optional<int64_t> synchronised_ms = cast.synchronised_lead_ms();
-  return {least_ms, most_ms, synchronised_ms.value_or(cast.wall_lead_ms()),
-          synchronised_ms.has_value()};
+  Bounds time{least_ms, most_ms, synchronised_ms.value_or(cast.wall_lead_ms()),
+              synchronised_ms.has_value()};
+  if (cast.all().size() == cast.majority()) time = vouched_for(cast, time);
+  return time.most_ms + kClockToleranceMs < logged_ms_ ? logged : time;
+}
+
+// A later vote counts as far as the synchronised clocks would vouch for it after an outage.
+Anchoring::Bounds Anchoring::vouched_for(const Votes& cast, const Bounds& time) const {
+  if (!time.is_synchronised || !timekeeping_.has_synchronised_lead_ms()) return time;
+  const int64_t lead_ms = timekeeping_.synchronised_lead_ms();
+  for (const Votes::Vote& vote : cast.all()) {
+    const int64_t excess_ms = std::max<int64_t>(lead_ms - vote.wall_lead_ms(), 0);
+    const Bounds later{vote.least_ahead_ms() - excess_ms, vote.most_ahead_ms() - excess_ms,
+                       vote.wall_lead_ms() + excess_ms, vote.clock->stamp.is_synchronised};
+    const int64_t gain_ms = later.least_ms - time.most_ms;
+    if (later.is_synchronised && gain_ms > kClockToleranceMs &&
+        gain_ms <= time.wall_lead_ms - lead_ms) {
+      return later;
+    }
+  }
+  return time;
 }
 
 bool Anchoring::needs_anchor(const HeardMember& member, const Bounds& time,

@@ -37,7 +37,7 @@ HeardMembers MemberClocks::heard() const {
 }
 
 std::optional<SteadyTime> MemberClocks::steady_time_at(PeerId member, uint64_t time_ms) const {
-  const pb::Timekeeping* logged = group_.time().timekeeping();
+  const pb::Timekeeping* logged = timekeeping();
   if (logged == nullptr || earliest_ms() == 0) return std::nullopt;
   const pb::Timekeeping::Anchor* anchor = find_anchor(member, *logged);
   if (anchor == nullptr) return std::nullopt;
@@ -58,7 +58,7 @@ MemberClocks::Reading MemberClocks::read() const {
   }
   const Votes votes = votes_of(members);
   // A new group takes its first time from its anchors, since a steady clock may say anything.
-  const bool has_time = group_.time().timekeeping() != nullptr || group_.time().now_ms() != 0;
+  const bool has_time = timekeeping() != nullptr || group_.time().now_ms() != 0;
   if (!has_time || !votes.has_majority()) return reading;
 
   const double least_rate = 1 - replica_.drift_margin();
@@ -71,35 +71,41 @@ MemberClocks::Reading MemberClocks::read() const {
   }
   reading.hold_start_ms = date_for_holds(votes, now);
   if (reading.hold_start_ms && !group_.time().binds_every_home()) {
-    *reading.hold_start_ms += most_lead_of_older_homes(replica_.members().size(), members, votes);
+    // The lead is blurred by the packets' delays, but no older home goes beyond every bare clock.
+    uint64_t limit_ms = *reading.hold_start_ms;
+    for (const auto& [id, clock] : members) {
+      limit_ms = std::max(limit_ms, as_time_ms(time_of({id, &clock, /*offset_ms=*/0}, now)));
+    }
+    const int64_t lead_ms = most_lead_of_older_homes(replica_.members().size(), members, votes);
+    reading.hold_start_ms = std::min(*reading.hold_start_ms + lead_ms, limit_ms);
   }
   return reading;
 }
 
+// After an outage the time may be taken to be that of synchronised clocks less their logged lead.
+// So a vote that has fallen behind that counts as if it had not.
 std::optional<uint64_t> MemberClocks::date_for_holds(const Votes& votes, Instant now) const {
+  int64_t logged_lead_ms = 0;
+  int64_t most_lag_ms = 0;
+  if (timekeeping() != nullptr && timekeeping()->has_synchronised_lead_ms()) {
+    logged_lead_ms = timekeeping()->synchronised_lead_ms();
+    const std::optional<int64_t> lead_ms = votes.synchronised_lead_ms();
+    if (!lead_ms || *lead_ms > logged_lead_ms + kClockToleranceMs) return std::nullopt;
+    most_lag_ms = std::max<int64_t>(*lead_ms - logged_lead_ms, 0);
+  }
   const int64_t most_ms = votes.reached_by_most(&Votes::Vote::most_ahead_ms);
   uint64_t date_ms = 0;
   for (const Votes::Vote& vote : votes.all()) {
     if (vote.least_ahead_ms() <= most_ms + kMostDatingLeadMs) {
-      date_ms = std::max(date_ms, as_time_ms(time_of(vote, now)));
+      const int64_t lag_ms =
+          std::clamp<int64_t>(vote.wall_lead_ms() - logged_lead_ms, 0, most_lag_ms);
+      date_ms = std::max(date_ms, as_time_ms(time_of(vote, now) + lag_ms));
     } else if (vote.member == transport_.self() || replica_.answered_by(vote.member)) {
       RT_REACHED("time: no hold could be dated until a vote had been anchored");
       return std::nullopt;
     }
   }
-  const std::optional<uint64_t> margin = margin_ms(votes);
-  return margin ? std::optional(date_ms + *margin) : std::nullopt;
-}
-
-// What a hold must be given, since after an outage the time may be taken to be that of synchronised
-// clocks less their logged lead.
-std::optional<uint64_t> MemberClocks::margin_ms(const Votes& votes) const {
-  const pb::Timekeeping* logged = group_.time().timekeeping();
-  if (logged == nullptr || !logged->has_synchronised_lead_ms()) return 0;
-  const std::optional<int64_t> lead_ms = votes.synchronised_lead_ms();
-  if (!lead_ms || *lead_ms > logged->synchronised_lead_ms() + kClockToleranceMs)
-    return std::nullopt;
-  return std::max<int64_t>(*lead_ms - logged->synchronised_lead_ms(), 0);
+  return date_ms;
 }
 
 uint64_t MemberClocks::since_reading_ms() const {

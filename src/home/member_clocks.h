@@ -68,7 +68,11 @@ class MemberClocks {
   // The voters that have been heard lately, and in this term.
   HeardMembers heard() const;
   Votes votes_of(const HeardMembers& heard) const {
-    return {replica_.members(), heard, group_.time().timekeeping()};
+    return {replica_.members(), heard, timekeeping()};
+  }
+  // The anchors that this home goes by. Null until the group has logged some.
+  const pb::Timekeeping* timekeeping() const {
+    return group_.time().timekeeping_in(raw(replica_.term()));
   }
 
  private:
@@ -86,7 +90,6 @@ class MemberClocks {
   const Reading& reading() const { return reading_ ? *reading_ : reading_.emplace(read()); }
   Reading read() const;
   std::optional<uint64_t> date_for_holds(const Votes& votes, Instant now) const;
-  std::optional<uint64_t> margin_ms(const Votes& votes) const;
   uint64_t since_reading_ms() const;
 
   const Clock& clock_;

@@ -10,6 +10,8 @@ namespace {
 
 // Release 0.4.0 follows a step of its own clock up to this at once.
 constexpr int64_t kFollowedStepMs = 1000;
+// An offset up to this below zero may be no more than the round trips that anchors have lost.
+constexpr int64_t kMostLostMs = 100;
 
 bool has_rebooted(const HeardMember& member) {
   return member.clock.stamp.id != 0 && member.clock.leapt_to_ms == 0;
@@ -17,9 +19,38 @@ bool has_rebooted(const HeardMember& member) {
 
 }  // namespace
 
-int64_t lead_of_bare_clocks(const Votes& votes) {
-  return votes.reached_by_most([](const Votes::Vote& vote) { return vote.clock->least_ahead_ms; }) -
-         votes.reached_by_most(&Votes::Vote::least_ahead_ms);
+// A small lag is read from the offsets, since the packets' delays would hide it.
+int64_t lag_behind_older_homes(const Votes& votes, const pb::Timekeeping& timekeeping) {
+  const int64_t lag_ms = votes.reached_by_most([](const Votes::Vote& vote) {
+    return vote.clock->least_ahead_ms;
+  }) - votes.reached_by_most(&Votes::Vote::least_ahead_ms);
+  if (lag_ms > kMostLostMs) return lag_ms;
+  absl::InlinedVector<int64_t, 4> lags_ms;
+  for (const auto& anchor : timekeeping.anchors()) lags_ms.push_back(-anchor.offset_ms());
+  std::ranges::sort(lags_ms);
+  const int64_t of_most_ms = lags_ms[votes.majority() - 1];
+  return of_most_ms > 0 && of_most_ms <= kMostLostMs ? of_most_ms : 0;
+}
+
+void drop_overshoots(int64_t relabel_ms, pb::Timekeeping& timekeeping) {
+  if (relabel_ms > kMostLostMs) return;
+  for (pb::Timekeeping::Anchor& anchor : *timekeeping.mutable_anchors()) {
+    if (anchor.offset_ms() > 0 && anchor.offset_ms() <= relabel_ms) anchor.clear_offset_ms();
+  }
+}
+
+void make_up_round_trips(const Votes& votes, pb::Timekeeping& timekeeping) {
+  const std::optional<int64_t> lead_ms = votes.synchronised_lead_ms();
+  if (!lead_ms) return;
+  const int64_t most_ms = votes.reached_by_most(&Votes::Vote::most_ahead_ms);
+  for (pb::Timekeeping::Anchor& anchor : *timekeeping.mutable_anchors()) {
+    const auto vote = std::ranges::find(votes.all(), PeerId{anchor.member()}, &Votes::Vote::member);
+    if (vote == votes.all().end() || !vote->clock->stamp.is_synchronised) continue;
+    const int64_t lost_ms = std::min(-vote->offset_ms, vote->wall_lead_ms() - *lead_ms);
+    if (lost_ms > 0 && lost_ms <= kMostLostMs && vote->least_ahead_ms() + lost_ms <= most_ms) {
+      anchor.set_offset_ms(vote->offset_ms + lost_ms);
+    }
+  }
 }
 
 int64_t most_lead_of_older_homes(size_t voters, const HeardMembers& heard, const Votes& votes) {
@@ -45,17 +76,18 @@ pb::Timekeeping first_anchors(std::span<const PeerId> voters, const HeardMembers
   return first;
 }
 
-void keep_votes_behind_bare_clocks(pb::Timekeeping& timekeeping) {
-  for (pb::Timekeeping::Anchor& anchor : *timekeeping.mutable_anchors()) {
-    anchor.set_offset_ms(std::min<int64_t>(anchor.offset_ms(), 0));
-  }
-}
-
-pb::Command entry_for_older_replicas(const pb::Timekeeping& timekeeping) {
+pb::Command entry_for_older_replicas(const pb::Timekeeping& timekeeping, replica::Term term) {
   pb::Command command;
+  pb::ClockLeads& stored = *command.mutable_clock_leads();
   // It names no member, and only has the message saved.
-  command.mutable_clock_leads()->add_leads();
-  *command.mutable_clock_leads()->mutable_timekeeping() = timekeeping;
+  stored.add_leads();
+  *stored.mutable_timekeeping() = timekeeping;
+  for (pb::Timekeeping::Anchor& anchor : *stored.mutable_timekeeping()->mutable_anchors()) {
+    if (anchor.offset_ms() <= 0) continue;
+    anchor.clear_offset_ms();
+    *stored.mutable_unlowered() = timekeeping;
+    stored.set_term(raw(term));
+  }
   return command;
 }
 

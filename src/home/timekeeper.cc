@@ -20,17 +20,16 @@ constexpr uint64_t kTimeIntervalMs = 1000;
 // Of two votes that differ a little, the later stays for this long, in case the third returns, or
 // until a hold needs a date.
 constexpr Duration kPatience = 2s;
-// In an upgrade, new holds last longer by up to this before the time is relabelled.
-constexpr int64_t kMostLagBehindOlderHomesMs = 100;
 
 // The logged lead stays true of the holds that were dated under it. So it is dropped only when the
-// clocks can no longer bear it out, and it is in the way of a new hold.
+// clocks can no longer bear it out, and it is in the way of a new hold. It follows any
+// rise, by which each new hold would gain.
 void note_synchronised_lead(std::optional<int64_t> lead_ms, bool is_in_the_way,
                             pb::Timekeeping& wanted) {
   if (!lead_ms) {
     if (is_in_the_way) wanted.clear_synchronised_lead_ms();
-  } else if (!wanted.has_synchronised_lead_ms() ||
-             std::abs(*lead_ms - wanted.synchronised_lead_ms()) > kClockToleranceMs) {
+  } else if (!wanted.has_synchronised_lead_ms() || *lead_ms > wanted.synchronised_lead_ms() ||
+             *lead_ms < wanted.synchronised_lead_ms() - kClockToleranceMs) {
     wanted.set_synchronised_lead_ms(*lead_ms);
   }
 }
@@ -90,7 +89,7 @@ void Timekeeper::look_at_clocks(Instant now, bool follows_at_once) {
   if (group.level() < kOldestFeatureLevel) return;
   const bool is_upgrading = group.level() < kAnchoredTime;
   const std::vector<PeerId>& voters = leadership_.replica().members();
-  const pb::Timekeeping* logged = group.time().timekeeping();
+  const pb::Timekeeping* logged = leadership_.clocks().timekeeping();
   pb::Timekeeping wanted = logged != nullptr ? *logged : pb::Timekeeping();
   HeardMembers heard = leadership_.clocks().heard();
   if (logged == nullptr && group.time().now_ms() != 0) {
@@ -99,16 +98,18 @@ void Timekeeper::look_at_clocks(Instant now, bool follows_at_once) {
   }
   mend_anchors(heard, wanted, now);
   if (logged == nullptr && round_) return;
-  if (is_upgrading) keep_votes_behind_bare_clocks(wanted);
+  if (!group.time().binds_every_home()) make_up_round_trips({voters, heard, &wanted}, wanted);
   const bool is_date_wanted = leadership_.is_date_wanted();
   if (!round_) leadership_.forget_wanted_date();
   const Votes votes(voters, heard, &wanted);
   if (!votes.has_majority()) return;
-  note_synchronised_lead(votes.synchronised_lead_ms(), is_date_wanted, wanted);
+  // Until the round has ended, the logged lead may be needed to vouch for a vote.
+  if (const std::optional<int64_t> lead_ms = votes.synchronised_lead_ms(); !lead_ms || !round_) {
+    note_synchronised_lead(lead_ms, is_date_wanted, wanted);
+  }
   int64_t by_ms = 0;
   if (is_upgrading) {
-    by_ms = lead_of_bare_clocks(votes);
-    if (by_ms <= kMostLagBehindOlderHomesMs) by_ms = 0;
+    by_ms = lag_behind_older_homes(votes, wanted);
   } else {
     by_ms = judge_wall_clocks(votes, wanted);
     if (follows_at_once) by_ms = votes.plain_wall_lead_ms(settings_.least_relabelling);
@@ -121,14 +122,16 @@ void Timekeeper::look_at_clocks(Instant now, bool follows_at_once) {
     }
   }
   if (by_ms != 0) relabel(by_ms, wanted);
-  if (is_upgrading) keep_votes_behind_bare_clocks(wanted);
+  if (is_upgrading) drop_overshoots(by_ms, wanted);
 
-  const bool is_logged = is_upgrading ? logged != nullptr : group.time().binds_every_home();
+  const bool binds_next_home =
+      logged != nullptr && logged == group.time().timekeeping_in(raw(leadership_.term()) + 1);
+  const bool is_logged = is_upgrading ? binds_next_home : group.time().binds_every_home();
   if (!is_logged || by_ms != 0 || serialize(wanted) != serialize(*logged)) {
     if (!log_timekeeping(wanted, by_ms)) return;
     look_at_ = now;
     round_.reset();
-    if (by_ms == 0) return;
+    if (by_ms / 1000 == 0) return;
     spdlog::warn("Group {}'s time moves by {:+} s, to its wall clocks', and so do its holds' ends.",
                  raw(group.id()), by_ms / 1000);
   } else if (group.has_holds() &&
@@ -164,7 +167,7 @@ bool Timekeeper::keep_only_answers(const Round& round, HeardMembers& heard, Inst
   // While the group has a time, a member that lacks a vote need not wait for the others to get one.
   const auto can_be_anchored = [&](const HeardMember& member) {
     return has_answered(member.id) &&
-           !offset_of(member.id, member.clock.stamp, leadership_.group().time().timekeeping());
+           !offset_of(member.id, member.clock.stamp, leadership_.clocks().timekeeping());
   };
   const bool can_hurry = std::ranges::any_of(heard, can_be_anchored) &&
                          leadership_.clocks().votes_of(heard).has_majority();
@@ -258,7 +261,7 @@ bool Timekeeper::log_timekeeping(const pb::Timekeeping& wanted, int64_t relabel_
     command.mutable_leap()->set_to_ms(leadership_.time_ms() + relabel_ms);
     if (!log(command)) return false;
   }
-  command = entry_for_older_replicas(wanted);
+  command = entry_for_older_replicas(wanted, leadership_.term());
   return log(command);
 }
 

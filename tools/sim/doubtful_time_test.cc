@@ -1233,5 +1233,35 @@ TEST(RightId, IsNotBadInputAtAHomeThatWakesFromAPause) {
   EXPECT_TRUE(cluster.wait_until([&] { return open == 0; }));
 }
 
+TEST_F(DoubtfulTime, SynchronisedClocksVouchForAPauseBesideADeadMember) {
+  follower(0).kill();
+  cluster.wait(2s);
+  ASSERT_TRUE(hold(10s).ok());
+  freeze_for(cluster, cluster.home_of("seat").host(), 3s);
+  expect_the_hold_to_end_on_time();
+}
+
+TEST_F(DoubtfulTime, ABriefPauseOfAllLengthensNoLaterHold) {
+  for (SimulatedServer& server : cluster.servers()) freeze_for(cluster, server.host(), 15ms);
+  cluster.wait(1s);
+  ASSERT_TRUE(hold(1s).ok());
+  cluster.wait(1001ms);
+  EXPECT_EQ(alice.erase("seat").outcome, Outcome::kNo);
+}
+
+// The pause is too short for the home to be anchored again, and the stamps lag by it meanwhile.
+TEST_F(DoubtfulTime, AHoldCountsFromTheLatestVoteAndNotFromItsStamp) {
+  Host& home = cluster.home_of("seat").host();
+  Trap& unheard = cluster.intercept([&, from = follower(0).address()](const Message& message) {
+    return message.from == from && message.to == home.address();
+  });
+  cluster.wait(1500ms);
+  freeze_for(cluster, home, 18ms);
+  ASSERT_TRUE(hold(1s).ok());
+  unheard.release();
+  cluster.wait(900ms);
+  EXPECT_LE(earliness_of(cluster, "seat", hold_ends_at) / 1ms, 0);
+}
+
 }  // namespace
 }  // namespace roamtree::sim

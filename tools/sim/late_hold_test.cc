@@ -236,9 +236,9 @@ TEST_P(RebootBesideAPause, LeavesNoGroupAheadOfRightClocks) {
   EXPECT_LE(watch_lead_of_groups(cluster) / 1ms, 1);
 }
 
-// Of two clocks the earlier counts, and the check must know that one of them has stopped.
+// Of two unsynchronised clocks the earlier counts, and the check must know that one has stopped.
 TEST(FindLateHold, CountsTheClockOfAReplacementButNotThatOfAClient) {
-  Cluster cluster({});
+  Cluster cluster({.time_daemon = MachineClock::Daemon::kNever});
   found(cluster);
   SimulatedClient& alice = cluster.add_client();
   cluster.set_wall_error(alice.host(), -1min);
@@ -249,13 +249,14 @@ TEST(FindLateHold, CountsTheClockOfAReplacementButNotThatOfAClient) {
   cluster.servers()[1].kill();
   cluster.wait(2s);
   ASSERT_TRUE(alice.put("seat", "held", {.ttl = 2s}).ok());
-  EXPECT_EQ(cluster.excused_lateness(cluster.now()), 0s);
+  constexpr Duration kForTheReboot = 1100ms;
+  EXPECT_EQ(cluster.excused_lateness(cluster.now()), kForTheReboot);
 
   replacement.host().freeze();
   cluster.wait(3s);
   replacement.host().resume();
   EXPECT_EQ(alice.get("seat").value, "held");
-  EXPECT_EQ(cluster.excused_lateness(cluster.now()) / 100ms, 30);
+  EXPECT_EQ((cluster.excused_lateness(cluster.now()) - kForTheReboot) / 100ms, 30);
   EXPECT_EQ(cluster.check_history(), "");
 
   cluster.wait(2s);

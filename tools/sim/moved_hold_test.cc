@@ -80,13 +80,11 @@ TEST_P(MovedHold, NorLateInOneThatIsBehind) {
   expect_the_end(60ms);
 }
 
-TEST_P(MovedHold, GainsOnlyTheDoubtOfTheMoveBetweenGroupsThatAgree) {
+TEST_P(MovedHold, KeepsItsExpiryTimeBetweenGroupsThatAgree) {
   hold();
-  const WallTime end = alice.get("x hold").expires_at.value_or(WallTime());
+  const std::optional<WallTime> end = alice.get("x hold").expires_at;
   ASSERT_EQ(cluster.move({"x", "y"}, target), "");
-  const Duration gain = alice.get("x hold").expires_at.value_or(WallTime()) - end;
-  EXPECT_GE(gain / 1ms, 0);
-  EXPECT_LE(gain / 1ms, GetParam() == Daemon::kNever ? kMoveDoubt / 1ms : 0);
+  EXPECT_EQ(alice.get("x hold").expires_at, end);
 }
 
 TEST_P(MovedHold, KeepsADistantExpiryTimeBetweenGroupsThatAgree) {

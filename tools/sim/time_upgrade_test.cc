@@ -1,6 +1,7 @@
 // Stories of holds during an upgrade, while an older program might still lead a group.
 #include <gtest/gtest.h>
 
+#include "home/older_homes.h"
 #include "sim/time_story.h"
 
 namespace roamtree::sim {
@@ -104,7 +105,7 @@ TEST_F(TimeInAnUpgrade, NorDoesAMachineThatWasPausedDuringAReboot) {
   paused.resume();
   cluster.wait(1s);
   cluster.servers()[1].start();
-  expect_the_hold_to_end_on_time(/*unmeasured=*/15s);
+  expect_the_hold_to_end_on_time();
 }
 
 TEST_F(TimeInAnUpgrade, AJumpIsFollowedOnceTheUpgradeIsFinished) {
@@ -157,8 +158,18 @@ TEST_F(TimeInAnUpgrade, AndRebootsInTurnAfterACorrection) {
     cluster.wait(1s);
     cluster.world().fabric.clear_lags();
   }
-  // At the last reboot, the one clock that never jumped is too far behind to measure anything.
-  expect_the_hold_to_end_on_time(kRestart);
+  expect_the_hold_to_end_on_time();
+}
+
+TEST(AnOffsetAboveZero, LastsOnlyUntilAnOlderHomeMayHaveLed) {
+  pb::Timekeeping anchors;
+  anchors.add_anchors()->set_offset_ms(5);
+  const pb::Config config;
+  group::GroupTime time(config);
+  time.set_clock_leads(home::entry_for_older_replicas(anchors, replica::Term{7}).clock_leads());
+  EXPECT_EQ(time.timekeeping_in(8)->anchors(0).offset_ms(), 5);
+  EXPECT_EQ(time.timekeeping_in(9)->anchors(0).offset_ms(), 0);
+  EXPECT_EQ(time.timekeeping()->anchors(0).offset_ms(), 0);
 }
 
 // Its right clock sides with the one member that was never paused.
@@ -170,6 +181,59 @@ TEST_F(TimeInAnUpgrade, AndOneRebootAfterTwoPauses) {
   ASSERT_TRUE(hold(20s).ok());
   restart(cluster.servers()[0]);
   expect_the_hold_to_end_on_time();
+}
+
+// All clocks are right, but as with release 0.4.0 none says that it is synchronised.
+class SlowRebootsInAnUpgrade : public TimeInAnUpgrade, public testing::WithParamInterface<size_t> {
+ protected:
+  void set_delays(Duration least, Duration most) {
+    cluster.world().fabric.conditions().least_delay = least;
+    cluster.world().fabric.conditions().most_delay = most;
+  }
+  void SetUp() override {
+    TimeInAnUpgrade::SetUp();
+    set_clocks(1ns);
+    set_delays(12ms, 16ms);
+    for (size_t number = 0; number < GetParam(); number++) {
+      cluster.wait(2s);
+      restart(cluster.servers()[number]);
+      cluster.wait(3s);
+    }
+  }
+  void expect_a_write_to_find_the_hold_ended(std::chrono::milliseconds ttl, Instant answered_at) {
+    cluster.wait(answered_at + ttl + 1ms - cluster.now());
+    EXPECT_EQ(alice.erase("seat").outcome, Outcome::kNo);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(OfSoManyMembers, SlowRebootsInAnUpgrade, testing::Values(1, 2, 3));
+
+TEST_P(SlowRebootsInAnUpgrade, LengthenNoLaterHold) {
+  set_delays(50us, 100us);
+  for (SimulatedServer& slow : cluster.servers()) {
+    for (SimulatedServer& other : cluster.servers()) {
+      cluster.world().fabric.set_lag(slow.host(), other.host(), 30ms);
+    }
+    cluster.wait(1s);
+    for (int count = 0; count < 5; count++) {
+      ASSERT_TRUE(hold(200ms).ok());
+      expect_a_write_to_find_the_hold_ended(200ms, cluster.now());
+    }
+    cluster.world().fabric.clear_lags();
+  }
+}
+
+TEST_P(SlowRebootsInAnUpgrade, NorOneThatMeetsRebootsOnceTheClocksAreSynchronised) {
+  set_delays(50us, 100us);
+  set_clocks(0s);
+  finish_the_upgrade();
+  ASSERT_TRUE(hold(20s).ok());
+  const Instant answered_at = cluster.now();
+  for (const size_t number : {2, 1, 0}) {
+    restart(cluster.servers()[number]);
+    cluster.wait(4s);
+  }
+  expect_a_write_to_find_the_hold_ended(20s, answered_at);
 }
 
 class TimeInAnUpgradeOfMany : public testing::Test {

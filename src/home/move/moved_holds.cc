@@ -9,13 +9,13 @@ namespace {
 
 // A write that meets a hold as it ends waits for what is owed. A read's grace is longer.
 constexpr int64_t kMostOwedMs = 50;
-// Holds that end sooner are shifted, so that a group of brief holds never waits.
-constexpr uint64_t kDistantMs = 60'000;
+// Holds that end sooner are shifted, since a stamp that is in the log already may reach their ends.
+constexpr uint64_t kDistantMs = 1000;
 
 // How far synchronised clocks are ahead of the latest time that the group may come to go by. That
 // is its latest vote, or after an outage the time that its logged lead gives.
 int64_t least_wall_lead_ms(const Leadership& leadership) {
-  const pb::Timekeeping* logged = leadership.group().time().timekeeping();
+  const pb::Timekeeping* logged = leadership.clocks().timekeeping();
   const bool has_lead = logged != nullptr && logged->has_synchronised_lead_ms();
   int64_t least_ms = has_lead ? logged->synchronised_lead_ms() : net::kFarthestMs;
   const HeardMembers heard = leadership.clocks().heard();
@@ -32,7 +32,10 @@ int64_t least_wall_lead_ms(const Leadership& leadership) {
 pb::PresentTime present_time_of(const Leadership& source) {
   pb::PresentTime present;
   const uint64_t owed_ms = source.group().hold_shift().owed_ms(source.time_ms());
-  present.set_earliest_ms(source.time_ms() - owed_ms);
+  // While the debt is due, it has been taken off the stamps already.
+  const uint64_t stamp_ms = source.clocks().earliest_ms();
+  const bool is_due = source.group().hold_shift().due_ms(stamp_ms) != 0;
+  present.set_earliest_ms(std::max(source.time_ms() - owed_ms, is_due ? stamp_ms : 0));
   const HeardMembers heard = source.clocks().heard();
   const Votes votes = source.clocks().votes_of(heard);
   if (!votes.has_majority()) return present;
