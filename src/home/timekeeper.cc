@@ -20,16 +20,18 @@ constexpr uint64_t kTimeIntervalMs = 1000;
 // Of two votes that differ a little, the later stays for this long, in case the third returns, or
 // until a hold needs a date.
 constexpr Duration kPatience = 2s;
+// Each new hold gains any rise of the wall clocks' lead, but waits while that is being logged.
+constexpr Duration kSmallRiseInterval = 500ms;
 
 // The logged lead stays true of the holds that were dated under it. So it is dropped only when the
-// clocks can no longer bear it out, and it is in the way of a new hold. It follows any
-// rise, by which each new hold would gain.
-void note_synchronised_lead(std::optional<int64_t> lead_ms, bool is_in_the_way,
+// clocks can no longer bear it out, and it is in the way of a new hold.
+void note_synchronised_lead(std::optional<int64_t> lead_ms, bool is_in_the_way, bool is_exact,
                             pb::Timekeeping& wanted) {
+  const int64_t rise_ms = lead_ms.value_or(0) - wanted.synchronised_lead_ms();
   if (!lead_ms) {
     if (is_in_the_way) wanted.clear_synchronised_lead_ms();
-  } else if (!wanted.has_synchronised_lead_ms() || *lead_ms > wanted.synchronised_lead_ms() ||
-             *lead_ms < wanted.synchronised_lead_ms() - kClockToleranceMs) {
+  } else if (!wanted.has_synchronised_lead_ms() || std::abs(rise_ms) > kClockToleranceMs ||
+             (is_exact && rise_ms > 0)) {
     wanted.set_synchronised_lead_ms(*lead_ms);
   }
 }
@@ -105,7 +107,7 @@ void Timekeeper::look_at_clocks(Instant now, bool follows_at_once) {
   if (!votes.has_majority()) return;
   // Until the round has ended, the logged lead may be needed to vouch for a vote.
   if (const std::optional<int64_t> lead_ms = votes.synchronised_lead_ms(); !lead_ms || !round_) {
-    note_synchronised_lead(lead_ms, is_date_wanted, wanted);
+    note_synchronised_lead(lead_ms, is_date_wanted, now >= small_rise_at_, wanted);
   }
   int64_t by_ms = 0;
   if (is_upgrading) {
@@ -130,6 +132,7 @@ void Timekeeper::look_at_clocks(Instant now, bool follows_at_once) {
   if (!is_logged || by_ms != 0 || serialize(wanted) != serialize(*logged)) {
     if (!log_timekeeping(wanted, by_ms)) return;
     look_at_ = now;
+    small_rise_at_ = now + kSmallRiseInterval;
     round_.reset();
     if (by_ms / 1000 == 0) return;
     spdlog::warn("Group {}'s time moves by {:+} s, to its wall clocks', and so do its holds' ends.",

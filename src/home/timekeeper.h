@@ -51,6 +51,7 @@ class Timekeeper {
   // The latest entry. Only one is in the log at a time.
   replica::LogIndex logged_at_{};
   Instant look_at_{};
+  Instant small_rise_at_{};
   // Since when the group has needed an anchor.
   Instant needy_since_ = kNever;
   std::optional<Round> round_;

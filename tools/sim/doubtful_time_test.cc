@@ -1249,6 +1249,15 @@ TEST_F(DoubtfulTime, ABriefPauseOfAllLengthensNoLaterHold) {
   EXPECT_EQ(alice.erase("seat").outcome, Outcome::kNo);
 }
 
+// The wall clocks' lead rises during each commit.
+TEST_F(DoubtfulTime, HoldsAreTakenThoughAllClocksRunSlowOnASlowNetwork) {
+  cluster.world().fabric.conditions().least_delay = 15ms;
+  cluster.world().fabric.conditions().most_delay = 20ms;
+  for (SimulatedServer& server : cluster.servers()) server.host().clock().set_rate(0.9);
+  cluster.wait(2s);
+  EXPECT_TRUE(hold(1s).ok());
+}
+
 // The pause is too short for the home to be anchored again, and the stamps lag by it meanwhile.
 TEST_F(DoubtfulTime, AHoldCountsFromTheLatestVoteAndNotFromItsStamp) {
   Host& home = cluster.home_of("seat").host();
