@@ -114,6 +114,28 @@ static void ranges(void) {
   expect(roamtree_take(client, a, end, 1000, NULL), ROAMTREE_NO, NULL);
 }
 
+static void watches(void) {
+  const roamtree_bytes end = after(a, "~");
+  expect(roamtree_put(client, a, roamtree_text("old"), NULL), ROAMTREE_DONE, NULL);
+  roamtree_watch_options options = {sizeof options, .wait_ms = INT64_MAX,
+                                    .flags = ROAMTREE_WITH_ROWS};
+  roamtree_result* rows = roamtree_watch(client, a, end, &options);
+  CHECK(rows->in_force && rows->change_count == 1 && rows->changes[0].previous == NULL);
+  CHECK(equal(rows->changes[0].row.value, roamtree_text("old")));
+
+  expect(roamtree_delete(client, a, NULL), ROAMTREE_DONE, NULL);
+  options.resume = rows->token;
+  roamtree_result* next = roamtree_watch(client, a, end, &options);
+  CHECK(next->change_count == 1 && next->changes[0].kind == ROAMTREE_CHANGE_DELETE);
+  CHECK(equal(next->changes[0].row.key, a) &&
+        equal(*next->changes[0].previous, roamtree_text("old")));
+  expect(rows, ROAMTREE_DONE, NULL);
+  expect(next, ROAMTREE_DONE, NULL);
+
+  options.resume = "no token";
+  expect(roamtree_watch(client, a, end, &options), ROAMTREE_BAD_INPUT, NULL);
+}
+
 int main(int count, char** arguments) {
   CHECK(count == 5);
   const roamtree_client_options options = {sizeof options, .cluster = getenv("ROAMTREE_CLUSTER"),
@@ -125,6 +147,8 @@ int main(int count, char** arguments) {
   c = roamtree_text(arguments[4]);
   if (strcmp(arguments[1], "steps") == 0) {
     steps();
+  } else if (strcmp(arguments[1], "watches") == 0) {
+    watches();
   } else if (strcmp(arguments[1], "claims") == 0) {
     claims();
   } else {

@@ -23,7 +23,7 @@ def test_from_c(cluster, key, scenario):
 
 
 @pytest.mark.sanitized
-@pytest.mark.parametrize("scenario", ["steps", "claims", "ranges"])
+@pytest.mark.parametrize("scenario", ["steps", "claims", "ranges", "watches"])
 def test_several_keys_from_c(spread, key, scenario):
     roamtree(scenario, *apart(spread, key), program=BUILD / "tests/c_several_keys",
              cluster=spread.addresses, credentials=spread.credentials)

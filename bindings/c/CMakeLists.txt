@@ -4,7 +4,8 @@
 # and the C++ library's is not.
 
 set(exported_symbols ${CMAKE_CURRENT_SOURCE_DIR}/exported_symbols.map)
-add_library(roamtree_c SHARED calls.cc claim_call.cc options.cc queue.cc range_calls.cc step_calls.cc)
+add_library(roamtree_c SHARED calls.cc claim_call.cc options.cc queue.cc range_calls.cc step_calls.cc
+                              watch_call.cc)
 add_library(roamtree::c ALIAS roamtree_c)
 target_link_libraries(roamtree_c PRIVATE roamtree::client)
 target_link_options(roamtree_c PRIVATE LINKER:--version-script=${exported_symbols})

@@ -23,7 +23,10 @@ const char* read_struct(const Struct* given, size_t first_size, Struct& known) {
     return "An option is set that this library does not know; use a newer library.";
   }
   std::memcpy(&known, given, common);
-  return known.timeout_ms < 0 ? "The timeout is negative; use a positive one." : nullptr;
+  if constexpr (requires { known.timeout_ms; }) {
+    if (known.timeout_ms < 0) return "The timeout is negative; use a positive one.";
+  }
+  return nullptr;
 }
 
 constexpr const char* kUnknownFlag = "A flag is set that this call does not know; clear it.";
@@ -128,6 +131,21 @@ Converted<ClaimOptions> convert(const roamtree_claim_options* given) {
   options.ttl = ttl_of(known.ttl_ms);
   options.with = copy_of({known.with, known.with_count});
   options.leave_no_single = (known.flags & ROAMTREE_LEAVE_NO_SINGLE) != 0;
+  return options;
+}
+
+Converted<WatchOptions> convert(const roamtree_watch_options* given) {
+  constexpr uint64_t kFlags = ROAMTREE_WITH_ROWS | ROAMTREE_WHOLE_INSTANTS;
+  roamtree_watch_options known{};
+  const size_t first_size = END_OF(roamtree_watch_options, resume);
+  if (const char* problem = read_struct(given, first_size, known)) return problem;
+  if ((known.flags & ~kFlags) != 0) return kUnknownFlag;
+  if (known.wait_ms < 0) return "The wait is negative; use a positive one.";
+
+  WatchOptions options{.resume = known.resume != nullptr ? known.resume : "",
+                       .with_rows = (known.flags & ROAMTREE_WITH_ROWS) != 0,
+                       .whole_instants = (known.flags & ROAMTREE_WHOLE_INSTANTS) != 0};
+  options.wait = timeout_of(known.wait_ms).value_or(options.wait);
   return options;
 }
 

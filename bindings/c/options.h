@@ -24,6 +24,7 @@ Converted<ReadOptions> convert(const roamtree_call_options* given);
 Converted<WriteOptions> convert(const roamtree_write_options* given);
 Converted<ScanOptions> convert(const roamtree_scan_options* given);
 Converted<ClaimOptions> convert(const roamtree_claim_options* given);
+Converted<WatchOptions> convert(const roamtree_watch_options* given);
 
 // Which of a write's options a call takes, beside its timeout and its request ID.
 struct Takes {

@@ -21,6 +21,9 @@ struct Completion {
   uint64_t tag;
 
   void operator()(Result result) const { (*this)(Explanation{std::move(result)}); }
+  void operator()(Watched ended) const {
+    queue->push(std::make_unique<OwnedResult>(tag, std::move(ended)));
+  }
   void operator()(Explanation ended) const {
     queue->push(std::make_unique<OwnedResult>(tag, std::move(ended.result), std::move(ended.path)));
   }

@@ -60,12 +60,19 @@ PyObject* from_bytes(roamtree_bytes bytes) {
   return PyBytes_FromStringAndSize(bytes.data, static_cast<Py_ssize_t>(bytes.size));
 }
 
+PyObject* from_optional(const roamtree_bytes* bytes) {
+  return bytes != nullptr ? from_bytes(*bytes) : Py_NewRef(Py_None);
+}
+
+PyObject* from_expiry(int64_t expires_at_ms) {
+  return expires_at_ms != 0 ? PyFloat_FromDouble(static_cast<double>(expires_at_ms) / 1000)
+                            : Py_NewRef(Py_None);
+}
+
 PyObject* from_row(const roamtree_row& row) {
   const Reference key(from_bytes(row.key));
   const Reference value(from_bytes(row.value));
-  const Reference expires_at(row.expires_at_ms != 0
-                                 ? PyFloat_FromDouble(static_cast<double>(row.expires_at_ms) / 1000)
-                                 : Py_NewRef(Py_None));
+  const Reference expires_at(from_expiry(row.expires_at_ms));
   return key && value && expires_at ? PyTuple_Pack(3, key.get(), value.get(), expires_at.get())
                                     : nullptr;
 }
@@ -84,18 +91,33 @@ PyObject* tuple_of(std::span<Item> items, Convert convert) {
   return tuple.release();
 }
 
+PyObject* from_change(const roamtree_change& change) {
+  constexpr std::array kKinds = {"put", "delete", "expire", "delete-range"};
+  return Py_BuildValue(
+      "(sNNNNN)", kKinds.at(change.kind), from_bytes(change.row.key),
+      from_optional(change.kind == ROAMTREE_CHANGE_PUT ? &change.row.value : nullptr),
+      from_expiry(change.row.expires_at_ms), from_optional(change.previous),
+      from_optional(change.kind == ROAMTREE_CHANGE_DELETE_RANGE ? &change.to : nullptr));
+}
+
+PyObject* from_watched(const roamtree_result* result) {
+  if (result->token == nullptr) return Py_NewRef(Py_None);
+  return Py_BuildValue("(Nsii)",
+                       tuple_of(std::span(result->changes, result->change_count), from_change),
+                       result->token, result->in_force, result->is_instant);
+}
+
 PyObject* from_result(const roamtree_result* result) {
   const std::span row_steps(result->row_steps,
                             result->row_steps != nullptr ? result->row_count : 0);
   // A message may quote a path, which need not be UTF-8.
-  return Py_BuildValue("(KiNLLNNNzKNKK)", result->tag, result->outcome,
-                       result->value != nullptr ? from_bytes(*result->value) : Py_NewRef(Py_None),
-                       result->expires_at_ms, result->ttl_ms,
+  return Py_BuildValue("(KiNLLNNNzKNKKN)", result->tag, result->outcome,
+                       from_optional(result->value), result->expires_at_ms, result->ttl_ms,
                        tuple_of(std::span(result->rows, result->row_count), from_row),
                        tuple_of(std::span(result->path, result->path_length), from_step),
                        PyUnicode_DecodeFSDefault(result->message), result->request_id,
                        result->ended_rows, tuple_of(row_steps, PyLong_FromUnsignedLong),
-                       result->failed_step, result->count);
+                       result->failed_step, result->count, from_watched(result));
 }
 
 PyObject* open_client(PyObject* /*module*/, PyObject* arguments) {
@@ -375,6 +397,18 @@ void count_as_write(roamtree_client* client, roamtree_bytes from, roamtree_bytes
   roamtree_count_async(client, from, to, &read, queue, tag);
 }
 
+bool start_watch(const Call& call) {
+  roamtree_bytes from{};
+  roamtree_bytes to{};
+  roamtree_watch_options options{sizeof options};
+  if (!PyArg_ParseTuple(call.arguments, "O&O&zKL", to_bytes, &from, to_bytes, &to, &options.resume,
+                        &options.flags, &options.wait_ms)) {
+    return false;
+  }
+  roamtree_watch_async(call.client, from, to, &options, call.queue, call.tag);
+  return true;
+}
+
 PyMethodDef functions[] = {
     {"open", open_client, METH_VARARGS},
     {"counters", counters, METH_O},
@@ -397,6 +431,7 @@ PyMethodDef functions[] = {
     {"take_rows", operation<start_take>, METH_VARARGS},
     {"count", operation<start_on_range<count_as_write>>, METH_VARARGS},
     {"delete_range", operation<start_on_range<roamtree_delete_range_async>>, METH_VARARGS},
+    {"watch", operation<start_watch>, METH_VARARGS},
     {}};
 
 PyModuleDef definition = {PyModuleDef_HEAD_INIT, "roamtree._native", nullptr, 0, functions};

@@ -78,6 +78,23 @@ typedef struct roamtree_path_step {
   uint64_t group;
 } roamtree_path_step;
 
+enum {
+  ROAMTREE_CHANGE_PUT = 0,
+  ROAMTREE_CHANGE_DELETE = 1,
+  ROAMTREE_CHANGE_EXPIRE = 2,
+  /* The keys in [key, to) were cleared. An empty `to` is open. */
+  ROAMTREE_CHANGE_DELETE_RANGE = 3
+};
+
+typedef struct roamtree_change {
+  int32_t kind;
+  /* Only a put has a value, or an expiry time. */
+  roamtree_row row;
+  roamtree_bytes to;
+  /* What the key held before. NULL if nothing, for a range, and for a watch's first rows. */
+  const roamtree_bytes* previous;
+} roamtree_change;
+
 /* Only the library allocates one, so fields may be added. It owns all that it points to, and may
  * outlive its client and its queue. */
 typedef struct roamtree_result {
@@ -110,6 +127,12 @@ typedef struct roamtree_result {
   uint64_t failed_step;
   /* What roamtree_count found. */
   uint64_t count;
+  /* What roamtree_watch found, as in Watched of client.h. `token` is NULL unless that is DONE. */
+  const roamtree_change* changes;
+  size_t change_count;
+  const char* token;
+  int32_t in_force;
+  int32_t is_instant;
 } roamtree_result;
 
 /* Like the other functions that free or close something, it accepts NULL. */
@@ -397,6 +420,31 @@ roamtree_result* roamtree_delete_range(roamtree_client* client, roamtree_bytes f
 void roamtree_delete_range_async(roamtree_client* client, roamtree_bytes from, roamtree_bytes to,
                                  const roamtree_write_options* options, roamtree_queue* queue,
                                  uint64_t tag);
+
+/* Watching. See docs/watching.md. */
+
+/* Off by default; see WatchOptions in watch.h. */
+enum { ROAMTREE_WITH_ROWS = 1, ROAMTREE_WHOLE_INSTANTS = 2 };
+
+/* Fields may be added. */
+typedef struct roamtree_watch_options {
+  size_t size;
+  /* If nothing changes for this long, the call is DONE with only a fresh token. The default is ten
+   * seconds. */
+  int64_t wait_ms;
+  uint64_t flags;
+  /* The token of the last call. Without one, the watch begins now. */
+  const char* resume;
+} roamtree_watch_options;
+
+/* Every change to the range, each once. The first call returns when the watch is in force. Pass
+ * each call's token to the next, which waits for changes. The outcome is NO if some are no longer
+ * kept. */
+roamtree_result* roamtree_watch(roamtree_client* client, roamtree_bytes from, roamtree_bytes to,
+                                const roamtree_watch_options* options);
+void roamtree_watch_async(roamtree_client* client, roamtree_bytes from, roamtree_bytes to,
+                          const roamtree_watch_options* options, roamtree_queue* queue,
+                          uint64_t tag);
 
 #ifdef __cplusplus
 }

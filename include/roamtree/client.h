@@ -28,6 +28,7 @@
 
 #include "roamtree/rows.h"
 #include "roamtree/steps.h"
+#include "roamtree/watch.h"
 
 namespace roamtree {
 
@@ -243,6 +244,21 @@ struct Explanation {
   std::optional<std::string> branch_to;
 };
 
+// What one call of watch gives. All but `result` is set only after kDone. After kNo, some changes
+// that follow the token which was given are no longer kept. After kRefused, that token is still
+// good.
+struct Watched {
+  Result result;
+  // In order for each key.
+  std::vector<KeyChange> changes;
+  // Resumes after these changes. It is good for a minute, unless much is written meanwhile.
+  std::string token;
+  // False while more of the first rows are to come.
+  bool in_force = false;
+  // All the changes so far are known to make up one instant, as a backup does.
+  bool is_instant = false;
+};
+
 // Totals since the client was made.
 struct ClientCounters {
   uint64_t packets_sent = 0;
@@ -319,6 +335,9 @@ class Client {
   // Removes every key that is present throughout. Not atomic: after kUnknown, any part of the
   // range may be gone. No late or repeated attempt removes what was written afterwards.
   Result erase_range(std::string from, std::string to, EraseRangeOptions options = {});
+  // Every change to a range, each once. The first call returns when the watch is in force. Pass
+  // each call's token to the next, which waits for changes.
+  Watched watch(WatchOptions options);
   // A lookup that also reports the path that it took.
   Explanation explain_get(std::string key, ReadOptions options = {});
   // kDone if a server of the cluster has answered within the last second, or does so in time;
@@ -341,6 +360,7 @@ class Client {
   void take(std::string from, std::string to, TakeOptions options, Callback done);
   void count(std::string from, std::string to, ReadOptions options, Callback done);
   void erase_range(std::string from, std::string to, EraseRangeOptions options, Callback done);
+  void watch(WatchOptions options, std::function<void(Watched)> done);
   void explain_get(std::string key, ReadOptions options, std::function<void(Explanation)> done);
   void ping(Timeout timeout, Callback done);
 

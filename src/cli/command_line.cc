@@ -86,6 +86,7 @@ void parse_and_run(int argc, const char* const* argv) {
   add_step_commands(app, cluster);
   add_claim_command(app, cluster);
   add_range_commands(app, cluster);
+  add_watch_command(app, cluster);
   add_operator_commands(app, cluster);
   add_server_commands(app, cluster);
   app.footer(kFooter);

@@ -15,6 +15,7 @@ void add_step_commands(CLI::App& app, ClusterFlags& cluster);
 void add_claim_command(CLI::App& app, ClusterFlags& cluster);
 // take, count, delete-range.
 void add_range_commands(CLI::App& app, ClusterFlags& cluster);
+void add_watch_command(CLI::App& app, ClusterFlags& cluster);
 // init, status, verify, drain, reset-time, topology, rescue.
 void add_operator_commands(CLI::App& app, ClusterFlags& cluster);
 // up, down; serve, gateway; certs.

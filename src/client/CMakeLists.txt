@@ -1,1 +1,1 @@
-roamtree_layer(client USES roamtree_balance roamtree_walk)
+roamtree_layer(client USES absl::strings roamtree_balance roamtree_walk)

@@ -36,6 +36,7 @@ Engine::Engine(EngineSettings settings, Network& network, const Clock& clock, Ra
 Engine::~Engine() = default;
 
 void Engine::abandon_calls() {
+  watches_.abandon();
   pings_.finish_due(kNever);
   while (pending_calls_.size() > 0) {
     for (const uint64_t serial : pending_calls_.serials()) give_up(*pending_calls_.find(serial));
@@ -167,6 +168,8 @@ Instant Engine::turn() {
   if (now >= orphans_due_) expire_orphans(now);
   while (PendingCall* pending = pending_calls_.due(now)) timer_fired(*pending);
   pings_.finish_due(now);
+  timers_.run_due(now);
+  if (now >= watches_.next_due()) watches_.turn(now);
   Instant wake = kNever;
   size_t rounds = 0;
   do {
@@ -194,6 +197,7 @@ Instant Engine::turn() {
   wake = std::min(wake, relays.watch());
   large_bytes_this_turn_ = 0;
   wake = std::min({wake, pending_calls_.next_due(), orphans_due_, abandoned_writes_.next_due()});
+  wake = std::min({wake, timers_.next_due(), std::max(watches_.next_due(), now)});
   sleep_detector_.note_turn(now, wall, pending_calls_.size() > 0 ? std::max(wake, now) : now);
   return wake;
 }

@@ -46,7 +46,9 @@
 #include "client/pending_calls.h"
 #include "client/pings.h"
 #include "client/request_id.h"
+#include "client/timers.h"
 #include "client/transit.h"
+#include "client/watches.h"
 #include "client/windows.h"
 #include "net/transport.h"
 #include "roamtree/client.h"
@@ -103,6 +105,8 @@ struct EngineSettings {
   // The pause after a refusal doubles from the minimum up to the maximum.
   Duration min_backoff = 4ms;
   Duration max_backoff = 100ms;
+  // How often a watch asks for changes.
+  Duration watch_interval = 40ms;
   // A load is sent as writes of about this size.
   size_t load_chunk_bytes = 128 << 10;
   // Large writes wait while this much has yet to leave, so that no link's backlog overflows.
@@ -139,6 +143,9 @@ class Engine final : public Process, private walk::Caller {
   void erase_range(std::string from, std::string to, EraseRangeOptions options, Callback done);
   void explain_get(std::string key, ReadOptions options, std::function<void(Explanation)> done);
   void ping(Timeout timeout, Callback done);
+  void watch(const WatchOptions& options, Watches::Callback done) {
+    watches_.add(options, std::move(done));
+  }
   // Has a home check the tree's invariants over a stretch that begins at `from`.
   void inspect(std::string from, ReadOptions options,
                std::function<void(Result, pb::Inspection)> done);
@@ -150,10 +157,20 @@ class Engine final : public Process, private walk::Caller {
     mark_taker_.take(timeout, std::move(done));
   }
 
+  // For work that is made of many calls, such as a ChangeReader.
+  void start(std::unique_ptr<Call> call, Timeout timeout);
+  Timers& timers() { return timers_; }
+  const routing::Directory& directory() const { return directory_; }
+  const routing::Routes& routes() { return walker_.routes(); }
+  const EngineSettings& settings() const { return settings_; }
+  const CallbackGuard& callback_guard() const { return callback_guard_; }
+
   // Ends every call as if its deadline had come.
   void abandon_calls();
   PeerId id() const { return transport_.self(); }
-  size_t calls_in_flight() const { return pending_calls_.size() + pings_.size(); }
+  size_t calls_in_flight() const {
+    return pending_calls_.size() + pings_.size() + watches_.calls();
+  }
   ClientCounters counters() const;
   // When a call that is begun now can leave: in the first turn from `earliest` on, which is not
   // after `latest`. Both have passed unless the client's link to its relay is in a gap.
@@ -173,7 +190,6 @@ class Engine final : public Process, private walk::Caller {
   // Starting calls, requests and attempts.
   void write(pb::Write::Kind kind, std::string key, std::string value, WriteOptions options,
              Callback done);
-  void start(std::unique_ptr<Call> call, Timeout timeout);
   void take_witnessed_replies();
   void take_new_identity();
   void draw_names();
@@ -251,6 +267,8 @@ class Engine final : public Process, private walk::Caller {
   AbandonedWrites abandoned_writes_{clock_, sessions_};
   SleepDetector sleep_detector_;
   CallReport report_;
+  Timers timers_{clock_};
+  Watches watches_{*this};
   RecentOutages outages_;
 
   // Calls whose present request has had no attempt yet.

@@ -168,7 +168,7 @@ void Engine::attempt(PendingCall& pending) {
   const bool doubts_route =
       pending.timeouts > (ships ? 1 : 0) || (pending.refusals + 1) % kRefusalsPerRouteCheck == 0;
   if (doubts_route && !pending.overloaded) doubt_route_of(pending);
-  if (now < skips_top_until_) skip_top();
+  if (now < skips_top_until_ && walk::is_in_top(continuation_)) skip_top();
   walker_.walk(continuation_);
 }
 

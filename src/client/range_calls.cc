@@ -13,12 +13,6 @@
 namespace roamtree::client {
 namespace {
 
-// A bound may be a byte longer than a key, so that a caller can begin just after the longest.
-std::string range_error(std::string_view from, std::string_view to) {
-  if (std::max(from.size(), to.size()) <= kMaxKeyBytes + 1) return "";
-  return fmt::format("A bound of the range is too long; use at most {} bytes.", kMaxKeyBytes);
-}
-
 class RangeCall : public TravelCall {
  public:
   std::string input_error() const override { return range_error(from_, travel_.bound()); }

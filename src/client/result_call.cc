@@ -18,6 +18,12 @@ std::string row_error(std::string_view key, std::string_view value) {
                      kMaxValueBytes);
 }
 
+// A bound may be a byte longer than a key, so that a caller can begin just after the longest.
+std::string range_error(std::string_view from, std::string_view to) {
+  if (std::max(from.size(), to.size()) <= kMaxKeyBytes + 1) return "";
+  return fmt::format("A bound of the range is too long; use at most {} bytes.", kMaxKeyBytes);
+}
+
 std::string ttl_error(std::optional<std::chrono::milliseconds> ttl) {
   if (!ttl || (*ttl >= 1ms && *ttl <= kMaxTtl)) return "";
   return "The time to live is out of range; use one from a millisecond to a hundred years.";

@@ -14,6 +14,7 @@ namespace roamtree::client {
 // Each returns a sentence on what is wrong with its arguments, or "".
 std::string key_error(std::string_view key);
 std::string row_error(std::string_view key, std::string_view value);
+std::string range_error(std::string_view from, std::string_view to);
 std::string ttl_error(std::optional<std::chrono::milliseconds> ttl);
 
 class ResultCall : public Call {

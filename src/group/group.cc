@@ -35,6 +35,7 @@ Group::Group(GroupId id, tree::NodeSource& nodes, std::string_view bytes)
   config_ = saved.config();
   time_.restore(saved);
   hold_shift_.restore(saved);
+  stream_.restore(saved);
   counters_ = {saved.next_node(), saved.next_version()};
   rows_ = saved.rows();
   owned_branches_.restore(saved);
@@ -54,6 +55,7 @@ std::string Group::save() const {
   *saved.mutable_config() = config_;
   time_.save(saved);
   hold_shift_.save(saved);
+  stream_.save(saved);
   saved.set_next_node(counters_.next_node);
   saved.set_next_version(counters_.next_version);
   saved.set_rows(rows_);
@@ -88,7 +90,8 @@ bool Group::knows(const pb::Command& command) {
 }
 
 template <typename Run>
-bool Group::transact(uint64_t time_ms, tree::Changes& changes, Run run) {
+bool Group::transact(uint64_t time_ms, std::optional<pb::Write::Kind> kind, tree::Changes& changes,
+                     Run run) {
   const uint64_t time_before = time_.advance(time_ms);
   std::optional<HoldShift> shift_before;
   if (level_ < kAnchoredTime && hold_shift_.can_go_back()) {
@@ -101,12 +104,16 @@ bool Group::transact(uint64_t time_ms, tree::Changes& changes, Run run) {
   if (intents_.has_pins()) edit.keep_rows(intents_);
   changed_rows_.clear();
   if (lists_changed_rows_) edit.list_changes_in(&changed_rows_);
+  const bool is_streamed = !kind || stream_.has_subscriptions();
+  if (is_streamed) stream_.begin({kind, marks_.last() + 1, time_.now_ms()});
+  if (stream_.has_subscriptions()) edit.observe_with(stream_);
   if (!run(edit)) {
     RT_REACHED("home: an entry waited for a node");
     time_.undo_advance(time_before);
     if (shift_before) hold_shift_ = std::move(*shift_before);
     return false;
   }
+  if (is_streamed) stream_.commit();
   changes = edit.finish();
   counters_ = changes.counters;
   return true;
@@ -122,7 +129,9 @@ std::optional<Effect> Group::apply(const pb::Command& command) {
   Effect effect;
   const auto body = [&](tree::Edit& edit) { return run(command, edit, effect.apply_result); };
   const int64_t shifted_before_ms = hold_shift_.total_ms();
-  if (!transact(command.time_ms(), effect.changes, body)) return std::nullopt;
+  const auto kind =
+      command.has_write() ? std::optional(command.write().write().kind()) : std::nullopt;
+  if (!transact(command.time_ms(), kind, effect.changes, body)) return std::nullopt;
   if (const int64_t by_ms = hold_shift_.total_ms() - shifted_before_ms) intents_.shift_holds(by_ms);
   if (!command.has_write()) earliest_expiry_ms_ = owned_branches_.earliest_expiry();
   return effect;
@@ -130,7 +139,7 @@ std::optional<Effect> Group::apply(const pb::Command& command) {
 
 bool Group::apply(const LoggedWrite& logged, uint64_t time_ms, Effect& effect) {
   effect.apply_result.clear();
-  return transact(time_ms, effect.changes, [&](tree::Edit& edit) {
+  return transact(time_ms, logged.kind, effect.changes, [&](tree::Edit& edit) {
     return applier_.apply(logged, edit, effect.apply_result);
   });
 }
@@ -199,6 +208,9 @@ bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply
       return leap(command.leap());
     case pb::Command::kShiftHolds:
       return hold_shift_.take_step(edit, owned_branches_);
+    case pb::Command::kSubscribe:
+      stream_.subscribe(command.subscribe());
+      return true;
     case pb::Command::kClockLeads:
       time_.set_clock_leads(command.clock_leads());
       return true;
@@ -347,6 +359,7 @@ bool Group::adopt(const pb::Command::Adopt& adoption, tree::Edit& edit) {
   if (group::has_holds(slice)) hold_shift_.import_from(slice, time_.now_ms());
   rows_ += row_change;
   *outcome.mutable_route() = routing::make_route(owned->branch.range, {id_, owned->epoch});
+  stream_.note_adoption(source, slice, marks_.last() + 1);
   untouched_slices_.note_adoption(source, range, time_.now_ms());
   owned_branches_.note_received(source, outcome);
   return true;
@@ -363,6 +376,7 @@ bool Group::end_move(const pb::Command::EndMove& end, tree::Edit& edit) {
   if (!retry_records_.forget(edit, {&range, 1})) return false;
   RT_REACHED("home: a move was finished");
   intents_.forget(range);
+  stream_.note_moved_away(range, target, partner.last_sent);
   owned_branches_.forget_sealed(target);
   rows_ -= end.rows();
   return true;
@@ -418,6 +432,7 @@ bool Group::awaits(const pb::Rescue& step) const {
 bool Group::take_rescue_step(const pb::Rescue& step, tree::Edit& edit) {
   if (!awaits(step)) return true;
   if (step.has_settle() && !settle(step.settle(), edit)) return false;
+  stream_.end_subscriptions();
   rescue_.set_era(std::max(rescue_.era(), step.era()));
   rescue_.set_frozen(!step.has_settle());
   if (step.has_settle()) rescue_.set_went_back(false);

@@ -18,6 +18,7 @@
 
 #include "base/era.h"
 #include "base/features.h"
+#include "group/change_stream.h"
 #include "group/group_time.h"
 #include "group/hold_shift.h"
 #include "group/logged_write.h"
@@ -62,6 +63,8 @@ class Group {
     if (tree::is_full(changed_rows_)) return std::nullopt;
     return changed_rows_;
   }
+  // Frees some of the stream's memory, which is no part of the state. It must hold some.
+  void drop_oldest_changes() { stream_.drop_oldest(); }
   // Where a load stops depends on the shape of the tree. So one that is replayed on another tree
   // must not stop, or it could leave out rows that its caller was told had been stored.
   void never_stop_loads() { stops_loads_ = false; }
@@ -95,6 +98,7 @@ class Group {
   Usage new_session_usage() const { return retry_records_.new_session_usage(); }
   Usage request_id_table_usage() const { return retry_records_.request_id_table_usage(); }
   const GroupTime& time() const { return time_; }
+  const ChangeStream& stream() const { return stream_; }
   // Whether any branch has a row with a time to live, though it be sealed.
   bool has_holds() const;
   const HoldShift& hold_shift() const { return hold_shift_; }
@@ -135,8 +139,10 @@ class Group {
 
  private:
   // Runs a command of this time, given as a function of the edit, and gathers its changes.
+  // `kind` is empty unless it is a write.
   template <typename Run>
-  bool transact(uint64_t time_ms, tree::Changes& changes, Run run);
+  bool transact(uint64_t time_ms, std::optional<pb::Write::Kind> kind, tree::Changes& changes,
+                Run run);
   // One method for each kind of command. Each returns false if a node is missing, and changes the
   // group only once that can no longer happen. A command that is refused or ignored returns true.
   bool run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply_result);
@@ -175,6 +181,7 @@ class Group {
   pb::RescueState rescue_;
   pb::Restores unfinished_restores_;
   bool is_closed_ = false;
+  ChangeStream stream_{nodes_, owned_branches_};
   // These are not part of the state.
   UntouchedSlices untouched_slices_;
   WriteApplier applier_{{.nodes = nodes_,
@@ -188,6 +195,7 @@ class Group {
                          .intents = intents_,
                          .marks = marks_,
                          .unfinished_restores = unfinished_restores_,
+                         .stream = stream_,
                          .untouched_slices = untouched_slices_}};
   bool lists_changed_rows_ = false;
   bool stops_loads_ = true;

@@ -17,7 +17,7 @@ bool store(std::string_view packed, uint64_t now_ms, tree::Edit& edit, tree::Bra
   result.set_done(true);
   result.set_value(*end);
   const KeyRange stored{branch.range.low, *end};
-  for (tree::RowReader rows(packed); edit.lists_changes();) {
+  for (tree::RowReader rows(packed); edit.takes_notes();) {
     const std::optional<tree::Row> row = rows.next();
     if (!row || !stored.contains(row->key)) break;
     edit.note({tree::RowChange::Kind::kPut, *row});

@@ -62,9 +62,10 @@ bool perform(const LoggedWrite& write, uint64_t now_ms, FeatureLevel level, tree
   if (!result.done() && !has_expired) return true;
   if (result.done() && write.kind != pb::Write::DELETE) {
     change.adds = {write.key, write.value, expiry_of(write, now_ms)};
-    edit.note({ChangeKind::kPut, *change.adds});
+    edit.note({ChangeKind::kPut, *change.adds}, &target.leaf);
   } else {
-    edit.note({has_expired ? ChangeKind::kExpire : ChangeKind::kDelete, {.key = write.key}});
+    edit.note({has_expired ? ChangeKind::kExpire : ChangeKind::kDelete, {.key = write.key}},
+              &target.leaf);
   }
   if (level >= kChangesInPlace && edit.change_in_place(target.branch, target.leaf, change)) {
     return true;

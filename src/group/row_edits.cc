@@ -14,7 +14,7 @@ bool RowEdits::stage(tree::Edit& edit, FeatureLevel level) {
   for (const auto& [owned, range, now_ms] : erasures_) {
     if (!edit.erase_range(copy_of(*owned), range, now_ms)) return false;
   }
-  for (const Change& change : changes_) edit.note(change.of_row);
+  for (const Change& change : changes_) edit.note(change.of_row, change.leaf);
   const bool may_be_in_place =
       erasures_.empty() && (changes_.size() == 1 || level >= kStepsInPlace);
   return may_be_in_place ? stage_in_place(edit) : stage_by_copying(edit, changes_);

@@ -169,6 +169,7 @@ Verdict StepRun::prepare(const LoggedWrite& write, uint64_t now_ms) {
     *pin.mutable_attempt() = request.attempt();
     pin.set_is_exclusive(key.is_written);
     pin.set_change(key.change);
+    pin.set_last_mark(marks_.last());
     if (key.change == pb::Pin::PUT) pin.mutable_value()->assign(key.value.value_or(""));
     pin.set_expiry_ms(key.expiry_ms);
     if (!key.is_new_hold) continue;

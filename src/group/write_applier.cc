@@ -187,6 +187,9 @@ bool WriteApplier::write_part(const LoggedWrite& write, tree::Edit& edit,
     apply_result.status = pb::Reply::OVERLOADED;
     return true;
   }
+  if (write.kind == pb::Write::RESOLVE) {
+    stream_.relabel(std::max<uint64_t>(step_run_.resolved_label(), 1));
+  }
   if (!step_run_.stage(edit, level_)) return false;
   commit_step_run(edit.row_change());
   apply_result.result.set_done(verdict == Verdict::kPassed);

@@ -11,6 +11,7 @@
 #include <cstdint>
 
 #include "base/features.h"
+#include "group/change_stream.h"
 #include "group/group_time.h"
 #include "group/hold_shift.h"
 #include "group/logged_write.h"
@@ -61,6 +62,7 @@ class WriteApplier {
     Intents& intents;
     const Marks& marks;
     pb::Restores& unfinished_restores;
+    ChangeStream& stream;
     UntouchedSlices& untouched_slices;
   };
 
@@ -76,6 +78,7 @@ class WriteApplier {
         intents_(parts.intents),
         marks_(parts.marks),
         unfinished_restores_(parts.unfinished_restores),
+        stream_(parts.stream),
         untouched_slices_(parts.untouched_slices) {}
 
   // Returns false if a node is missing, and changes the group only once that can no longer happen.
@@ -110,6 +113,7 @@ class WriteApplier {
   Intents& intents_;
   const Marks& marks_;
   pb::Restores& unfinished_restores_;
+  ChangeStream& stream_;
   UntouchedSlices& untouched_slices_;
 
   StepRun step_run_{nodes_, owned_branches_, intents_, marks_};

@@ -32,6 +32,11 @@ struct Counters {
   // Attempts at writes that span groups, and those of them that gave way to an earlier one.
   uint64_t attempts = 0;
   uint64_t attempts_that_gave_way = 0;
+  // Answers to readers of the stream of changes, the changes in them, and the cursors that could
+  // not be read from.
+  uint64_t stream_reads = 0;
+  uint64_t streamed_changes = 0;
+  uint64_t stream_cursors_lost = 0;
 
   void count_write(pb::Write::Kind kind) {
     writes++;

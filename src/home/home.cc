@@ -16,6 +16,12 @@ flow::Work work_of(const pb::Continuation& continuation) {
   return continuation.has_fetch() ? flow::Work::kLeaf : flow::Work::kRead;
 }
 
+// Such a read is about many ranges, and never waits for one of them.
+bool is_for_whole_group(const pb::Continuation& continuation) {
+  return continuation.has_check() ||
+         (continuation.has_read_changes() && StreamService::has_cursor(continuation));
+}
+
 }  // namespace
 
 Home::Home(replica::Replica& replica, const group::Group& group, const Settings& settings,
@@ -40,6 +46,7 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
       receiver_(leadership_, server.move_channel, mover_, server.meter),
       order_follower_(settings, leadership_, mover_, server.meter, server.planner_advice),
       spreader_(settings, leadership_, mover_, server.planner_advice),
+      stream_service_(leadership_, responder_, mover_, settings.scan_window_bytes),
       mark_gate_(leadership_, server.move_channel),
       mark_coordinator_(leadership_, server.move_channel, transport_),
       uncleared_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
@@ -94,6 +101,7 @@ bool Home::needs_confirmation(const pb::Continuation& continuation) const {
     return false;
   }
   if (id() == kTopGroup) return false;
+  if (continuation.has_read_changes()) return stream_service_.needs_confirmation(continuation);
   return (may_lose_unlogged(continuation) && !planted(Bug::kLoseUnconfirmed)) ||
          !walk::changes_state(continuation) || writer_.depends_on_time(continuation);
 }
@@ -128,7 +136,7 @@ Instant Home::release_cleared() {
 }
 
 void Home::serve_cleared(pb::Continuation& continuation) {
-  if (!continuation.has_check() && mover_.is_held(walk::position_of(continuation))) {
+  if (!is_for_whole_group(continuation) && mover_.is_held(walk::position_of(continuation))) {
     held_due_ = std::min(held_due_, held_.add(continuation));
   } else if (!run(continuation)) {
     waiting_.add(continuation);
@@ -154,9 +162,13 @@ bool Home::run(pb::Continuation& continuation, Instant now, const Located& locat
   if (!is_followed || leadership_.group().may_hold_others_keys()) return false;
   if (reject_if_given_up(continuation)) return true;
   if (!leadership_.replica().is_warm()) return false;
-  // A check is about many ranges, and never waits for one of them.
-  if (continuation.has_check()) {
-    if (!reject_if_transport_full(continuation)) mirror_service_.check(continuation, now);
+  if (is_for_whole_group(continuation)) {
+    if (reject_if_transport_full(continuation)) return true;
+    if (continuation.has_check()) {
+      mirror_service_.check(continuation, now);
+    } else {
+      stream_service_.read(continuation);
+    }
     return true;
   }
   if (owned == nullptr || (owned->sealed_for && mover_.is_adopted_by(*owned->sealed_for))) {
@@ -183,6 +195,8 @@ bool Home::run(pb::Continuation& continuation, Instant now, const Located& locat
       return reader_.fetch(continuation, *owned);
     case pb::Continuation::kInspect:
       return reader_.inspect(continuation, *owned);
+    case pb::Continuation::kReadChanges:
+      return stream_service_.begin(continuation, *owned);
     case pb::Continuation::kDatesQuery:
       return reader_.tell_used_dates(continuation, *owned);
     case pb::Continuation::kCheck:
@@ -274,6 +288,7 @@ Instant Home::turn() {
   wake = std::min(wake, release_cleared());
   wake = std::min(wake, release_held(now));
   wake = std::min(wake, retry_waiting());
+  wake = std::min(wake, stream_service_.turn(now));
   wake = std::min(wake, atomic_writes_.turn(now));
   wake = std::min(wake, id() == kTopGroup ? mark_coordinator_.turn(now) : mark_gate_.turn(now));
   return std::min(wake, expirer_.turn(now));

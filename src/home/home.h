@@ -29,6 +29,7 @@
 #include "home/move/order_follower.h"
 #include "home/move/receiver.h"
 #include "home/reader.h"
+#include "home/stream_service.h"
 #include "home/timekeeper.h"
 #include "home/wait_queue.h"
 #include "home/writer.h"
@@ -138,6 +139,7 @@ class Home {
   Receiver receiver_;
   OrderFollower order_follower_;
   LoadSpreader spreader_;
+  StreamService stream_service_;
   MarkGate mark_gate_;
   MarkCoordinator mark_coordinator_;
   // Writes that wait at the mark gate, in the order of their arrival.

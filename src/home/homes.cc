@@ -8,6 +8,7 @@
 #include "base/probes.h"
 #include "home/eras.h"
 #include "home/older_homes.h"
+#include "home/stream_memory.h"
 
 namespace roamtree::home {
 namespace {
@@ -114,6 +115,7 @@ Instant Homes::turn() {
   outages_.check(now);
   if (now >= tell_time_at_) {
     tell_time_at_ = now + kTellTimeInterval;
+    trim_streams(replicas_, settings_.max_stream_bytes);
     transport_.set_groups_offset(median_offset_ms(replicas_, transport_.self(), clock_.steady()));
     transport_.hide_clock(may_mislead_older_homes(replicas_, transport_, clock_.steady()));
   }
@@ -153,7 +155,8 @@ void Homes::reset_time() {
 bool Homes::take(pb::Continuation& continuation) {
   const GroupId group{continuation.group()};
   if (Home* home = find(group)) {
-    if (group != kTopGroup) {
+    // Reading changes makes no key hot.
+    if (group != kTopGroup && !continuation.has_read_changes()) {
       recorder_.note_arrival(continuation);
       load_meter_.note(continuation);
     }

@@ -112,6 +112,8 @@ struct Settings : WaitSettings, MoveSettings, LoadSettings {
   Duration tidy_interval = 2s;
   // A scan sends this much and then waits to be asked for more.
   uint32_t scan_window_bytes = 256 << 10;
+  // The memory for the streams of changes of all the server's replicas.
+  size_t max_stream_bytes = 64 << 20;
 };
 
 }  // namespace roamtree::home

@@ -36,6 +36,10 @@ constexpr auto kCounters = std::to_array<Renaming>({
     {"range_deletions", "roamtree_delete_range_visits_total",
      "Visits of delete-ranges that its homes logged."},
     {"counts", "roamtree_counts_total", "Pieces of counts answered by this server's homes."},
+    {"stream_reads", "roamtree_stream_reads_total", "Answers to watchers and backups."},
+    {"streamed_changes", "roamtree_streamed_changes_total", "The changes in those answers."},
+    {"stream_cursors_lost", "roamtree_stream_readers_behind_total",
+     "Readers that asked for changes which are no longer kept."},
     {"attempts", "roamtree_spanning_attempts_total", "Attempts at writes that span groups."},
     {"attempts_that_gave_way", "roamtree_spanning_conflicts_total",
      "Those of the attempts that gave way to an earlier write."},
@@ -82,6 +86,8 @@ void add_traffic(const ServerSnapshot& snapshot, Exposition& out) {
             snapshot.gauges.at("clients"));
   out.gauge("roamtree_attached_clients", "The clients whose first relay it is.",
             snapshot.gauges.at("attached_clients"));
+  out.gauge("roamtree_stream_bytes", "The memory that recent changes to watched keys take.",
+            snapshot.gauges.at("stream_bytes"));
   out.gauge("roamtree_mirror_bytes", "The memory that its mirrors take.",
             snapshot.gauges.at("mirror_bytes"));
   out.gauge("roamtree_time_price", "How short of time it is: 1 when idle, 100 when saturated.",

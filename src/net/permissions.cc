@@ -52,6 +52,7 @@ constexpr Permission kPermissions[] = {
     {kReadOnly, "Continuation", "relay_to relayed demand scan fetch check old_check"},
     {kReadOnly, "Continuation", "age_ms era dates_query"},
     {kReadOnly, "Continuation", "count onward"},
+    {kReadOnly, "Continuation", "read_changes"},
     {kReadWrite, "Continuation", "write"},
     {kOperator, "Continuation", "inspect"},
     // With a path of its own making, a client could have its replies sent to another.

@@ -26,8 +26,9 @@ void scale_bounds(size_t bytes, ServerSettings& settings) {
         &replica.raft.max_uncommitted_bytes, &replica.raft.max_unsynced_bytes,
         &settings.home.max_waiting_bytes, &settings.home.max_logged_bytes,
         &settings.transport.max_pending_bytes, &settings.home.feeds.max_bytes,
-        &settings.walker.cache_bytes, &settings.walker.max_waiting_bytes,
-        &settings.walker.checks.max_waiting_bytes, &settings.transport.max_backlog_bytes}) {
+        &settings.home.max_stream_bytes, &settings.walker.cache_bytes,
+        &settings.walker.max_waiting_bytes, &settings.walker.checks.max_waiting_bytes,
+        &settings.transport.max_backlog_bytes}) {
     *bound = *bound * (bytes - kFixedBytes) / (kUsualMemoryBytes - kFixedBytes);
   }
 }

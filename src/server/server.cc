@@ -5,6 +5,7 @@
 
 #include "base/probes.h"
 #include "home/maintenance.h"
+#include "home/stream_memory.h"
 #include "store/bytes.h"
 #include "walk/continuation.h"
 #include "walk/operation.h"
@@ -263,6 +264,9 @@ std::vector<std::pair<std::string, double>> Server::counters() {
       {"takes", homes.takes},
       {"range_deletions", homes.range_deletions},
       {"counts", homes.counts},
+      {"stream_reads", homes.stream_reads},
+      {"streamed_changes", homes.streamed_changes},
+      {"stream_cursors_lost", homes.stream_cursors_lost},
       {"attempts", homes.attempts},
       {"attempts_that_gave_way", homes.attempts_that_gave_way},
       {"fetches", homes.fetches},
@@ -291,6 +295,7 @@ std::vector<std::pair<std::string, double>> Server::gauges() {
       {"gap_seconds", directory_.gap() / 1.0s},
       {"clients", control_plane_.callers().last_counts().clients()},
       {"attached_clients", control_plane_.callers().last_counts().attached()},
+      {"stream_bytes", home::bytes_of_streams(replicas_)},
       {"mirror_bytes", homes_.walker().ranges().bytes()},
       {"mirror_leaves_of_busiest", busiest != nullptr ? busiest->mirror.leaf_count() : 0},
       {"price_of_shipping_ns", prices.read},

@@ -328,7 +328,7 @@ bool Edit::erase_expired_in_leaf(Branch& branch, std::string_view low, std::stri
   }
   if (expired.empty()) return true;
   for (const size_t index : expired) {
-    if (lists_changes()) note({RowChange::Kind::kExpire, {.key = leaf->key_at(index)}});
+    if (takes_notes()) note({RowChange::Kind::kExpire, {.key = leaf->key_at(index)}}, leaf);
   }
   row_change_ -= std::ssize(expired);
   return install_shrunken(nodes_, branch, path, write_without(nodes_, *leaf, expired));
@@ -341,13 +341,14 @@ bool Edit::erase_range(Branch& branch, const KeyRange& range, uint64_t now_ms) {
     rows += leaf.count_below(range.high) - leaf.lower_bound(range.low);
   };
   if (!for_each_leaf(nodes_, branch.root, range, count)) return false;
+  if (observer_ != nullptr) observer_->note_erasure(nodes_, branch, range);
   if (rows == 0) return true;
   const auto list = [&](const Node& leaf) {
     const size_t end = leaf.count_below(range.high);
     for (size_t index = leaf.lower_bound(range.low); index < end && lists_changes(); ++index) {
       const bool has_ended = has_expired(leaf.expiry_at(index), now_ms);
-      note({has_ended ? RowChange::Kind::kExpire : RowChange::Kind::kDelete,
-            {.key = leaf.key_at(index)}});
+      append_change(*change_list_, {has_ended ? RowChange::Kind::kExpire : RowChange::Kind::kDelete,
+                                    {.key = leaf.key_at(index)}});
     }
   };
   if (lists_changes() && kMostListedErasures.is_exceeded_by(rows)) make_full(*change_list_);

@@ -43,6 +43,16 @@ class KeptRows {
   virtual bool keeps(std::string_view key) const = 0;
 };
 
+// Is shown changes to users' rows before they are made.
+class RowObserver {
+ public:
+  virtual ~RowObserver() = default;
+  // `leaf` covers the row as it was, or is null.
+  virtual void note(const RowChange& change, const Node* leaf) = 0;
+  // All the range's leaves are in memory.
+  virtual void note_erasure(NodeSource& nodes, const Branch& branch, const KeyRange& range) = 0;
+};
+
 class Edit final : public NodeSource {
  public:
   // Replicas must agree on `node_limit`, the size in bytes beyond which a node splits, and on
@@ -114,7 +124,11 @@ class Edit final : public NodeSource {
   // from a group's own.
   void list_changes_in(std::string* list) { change_list_ = list; }
   bool lists_changes() const { return change_list_ != nullptr && !is_full(*change_list_); }
-  void note(const RowChange& change) {
+  // All three also tell the observer, however many changes there are.
+  void observe_with(RowObserver& observer) { observer_ = &observer; }
+  bool takes_notes() const { return observer_ != nullptr || lists_changes(); }
+  void note(const RowChange& change, const Node* leaf = nullptr) {
+    if (observer_ != nullptr) observer_->note(change, leaf);
     if (lists_changes()) append_change(*change_list_, change);
   }
 
@@ -133,6 +147,7 @@ class Edit final : public NodeSource {
   int64_t row_change_ = 0;
   std::string* change_list_ = nullptr;
   const KeptRows* kept_ = nullptr;
+  RowObserver* observer_ = nullptr;
 };
 
 }  // namespace roamtree::tree

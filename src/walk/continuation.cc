@@ -4,6 +4,7 @@
 
 #include "base/probes.h"
 #include "proto/atomic.pb.h"
+#include "proto/stream.pb.h"
 #include "tree/rows.h"
 #include "walk/operation.h"
 #include "walk/steps.h"
@@ -102,6 +103,12 @@ bool is_well_formed_scan(Position from, std::string_view bound) {
   return from.before ? is_below(bound, from.key) : is_below(from.key, bound);
 }
 
+bool is_well_formed_read_of_changes(const pb::Continuation& continuation) {
+  pb::ChangeRequest request;
+  return request.ParseFromString(continuation.read_changes()) &&
+         is_well_formed_scan({continuation.key()}, request.bound());
+}
+
 bool is_well_formed_check(const pb::Check& check) {
   const auto is_cursor = [](const auto& item) { return item.key().size() <= kMaxCursorBytes; };
   return check.items_size() <= kMaxItemsPerCheck && std::ranges::all_of(check.items(), is_cursor);
@@ -135,6 +142,8 @@ bool is_well_formed(const pb::Continuation& continuation) {
              (!continuation.fetch().top() || is_in_top(continuation));
     case pb::Continuation::kCheck:
       return is_well_formed_check(continuation.check());
+    case pb::Continuation::kReadChanges:
+      return !at.before && is_well_formed_read_of_changes(continuation);
     case pb::Continuation::kForecast:
     case pb::Continuation::kOldCheck:
       return false;
@@ -150,7 +159,8 @@ size_t footprint(const pb::Continuation& continuation) {
   size_t bytes = kOverheadBytes + continuation.ByteSizeLong() + slack_of(continuation.key()) +
                  slack_of(write.value()) + slack_of(write.if_value()) +
                  slack_of(write.caller_id()) + slack_of(write.coordination()) +
-                 slack_of(continuation.scan().bound()) + slack_of(continuation.count().bound());
+                 slack_of(continuation.scan().bound()) + slack_of(continuation.count().bound()) +
+                 slack_of(continuation.read_changes());
   for (const pb::Step& step : continuation.trace().steps()) {
     bytes += kPartBytes + slack_of(step.why());
   }

@@ -116,6 +116,8 @@ inline Traits traits_of(const pb::Continuation& continuation) {
     case pb::Continuation::kCheck:
     case pb::Continuation::kOldCheck:
       return {.reach = Reach::kNamedKeys};
+    case pb::Continuation::kReadChanges:
+      return {.reach = Reach::kNamedKeys, .level = kStreams};
     case pb::Continuation::kOutcomeQuery:
       return {.level = kAtomicWrites};
     case pb::Continuation::OPERATION_NOT_SET:

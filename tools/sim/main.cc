@@ -92,6 +92,10 @@ void add_flags(CLI::App& app, Options& options) {
       {"commit-one-intent", Bug::kCommitOneIntent},
       {"drop-intents-in-move", Bug::kDropIntentsInMove},
       {"read-past-intents", Bug::kReadPastIntents},
+      {"drop-resolved-changes", Bug::kDropResolvedChanges},
+      {"drop-subscriptions-in-move", Bug::kDropSubscriptionsInMove},
+      {"skip-lost-changes", Bug::kSkipLostChanges},
+      {"complete-marks-past-pins", Bug::kCompleteMarksPastPins},
       {"count-ttl-from-group-time", Bug::kCountTtlFromGroupTime}};
   app.add_option_function<std::string>(
          "--plant", [bugs](const std::string& name) { planted_bug = bugs.at(name); },

@@ -14,6 +14,7 @@
 #include "sim/nemesis.h"
 #include "sim/small_bounds.h"
 #include "sim/staggered_restore.h"
+#include "sim/watchers.h"
 #include "sim/written_holds.h"
 
 namespace roamtree::sim {
@@ -64,6 +65,7 @@ class Simulation {
         model_(draw_model(seed, kind)),
         cluster_(model_.cluster),
         workload_(cluster_, model_.workload),
+        watchers_(cluster_, workload_.keys(), seed),
         simulated_operator_(cluster_),
         nemesis_(model_, cluster_, workload_, simulated_operator_) {}
 
@@ -88,6 +90,10 @@ class Simulation {
       for (Call& call : cluster_.history().calls) call.final = false;
       const std::string wrong = cluster_.check_history();
       failure = (wrong.empty() ? look_behind_a_stop(failure) : wrong) + failure;
+    }
+    // A watcher sees what a broken promise of any other kind leaves, so that is named first.
+    if (const std::string wrong = watchers_.check(); !wrong.empty()) {
+      failure = cluster_.check_history().empty() ? wrong + failure : failure + wrong;
     }
     if (!options_.history_file.empty()) {
       std::ofstream file(options_.history_file);
@@ -159,6 +165,7 @@ class Simulation {
   std::string suffer() {
     for (const client::EngineSettings& client : model_.clients) cluster_.add_client(client);
     workload_.start();
+    watchers_.start();
     nemesis_.start();
     cluster_.wait(model_.length);
     nemesis_.stop();
@@ -399,6 +406,7 @@ class Simulation {
     for (const std::string& key : workload_.keys()) {
       calls.push_back({.kind = Kind::kPut, .key = key, .value = "last"});
     }
+    watchers_.expect_all_rows();
     const size_t checked = cluster_.history().calls.size();
     // Any other such skip is not waited for. A write that it leaves unknown is made once more.
     std::vector<Call> outdated;
@@ -406,7 +414,7 @@ class Simulation {
     if (failure.empty() && !outdated.empty()) failure = demand_answers(std::move(outdated));
     // They would make the final reads of a saved history not final.
     cluster_.history().calls.resize(checked);
-    return failure;
+    return failure.empty() ? watchers_.stop_at("last", kRecoveryLimit) : failure;
   }
 
   // Whatever became of their callers and their homes.
@@ -475,6 +483,7 @@ class Simulation {
   const FaultModel model_;
   Cluster cluster_;
   Workload workload_;
+  Watchers watchers_;
   SimulatedOperator simulated_operator_;
   Nemesis nemesis_;
   bool checked_ = false;

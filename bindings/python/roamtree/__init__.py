@@ -18,10 +18,12 @@ from ._claim_call import Claim, SoldOut, Span
 from ._results import (AlreadyExists, BadInput, ConditionNotMet, Counters, EndedRowsWarning, Entry,
                        Error, Explanation, No, NotFound, Refused, Row, Step, Unknown)
 from ._step_calls import OutOfBounds, StepFailed
+from ._watch_call import Change, FellBehind, Watched
 
 __version__ = _native.version()
 __all__ = ["AlreadyExists", "AsyncClient", "BadInput", "Client", "ConditionNotMet", "Counters",
            "EndedRowsWarning", "Entry", "Error", "Explanation", "No", "NotFound", "Refused", "Row",
            "Step", "Unknown", "new_request_id",
            "OutOfBounds", "StepFailed", "steps",
-           "Claim", "SoldOut", "Span"]
+           "Claim", "SoldOut", "Span",
+           "Change", "FellBehind", "Watched"]

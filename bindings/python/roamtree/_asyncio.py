@@ -16,6 +16,7 @@ from ._claim_call import Claim, Span, claim_call
 from ._range_calls import count_call, delete_range_call, take_call
 from ._results import Entry, Explanation, Result, Row, entry_of, explanation_of, rows_of, value_of
 from ._step_calls import StepResults, add_call, atomic_call, touch_call
+from ._watch_call import Watch, Watched
 from .steps import AtomicStep
 
 # Some type checkers do not know its eventfd functions.
@@ -190,6 +191,18 @@ class AsyncClient(BaseClient):
         """Removes every key of the range. Not atomic: after Unknown, a part may be gone."""
         identity = Identity(request_id, make_request_id, timeout)
         await self._run(delete_range_call(start, end, prefix, identity))
+
+    async def watch(
+        self, start: Data = b"", end: Data = b"", *, prefix: Data = b"", resume: str | None = None,
+        with_rows: bool = False, whole_instants: bool = False, wait: float | None = None,
+    ) -> AsyncIterator[Watched]:
+        """Every change to the range, in batches and without end. It may raise FellBehind.
+
+        The first batch comes when the watch is in force, and an empty one after `wait` idle seconds.
+        """
+        watch = Watch(start, end, prefix, resume, with_rows, whole_instants, wait)
+        while True:
+            yield watch.finish(await self._call(_native.watch, watch.next_arguments()))
 
     async def explain_get(self, key: Data, *, timeout: float | None = None) -> Explanation:
         """A lookup that also reports the path that it took."""

@@ -10,6 +10,7 @@ from ._claim_call import Claim, Span, claim_call
 from ._range_calls import count_call, delete_range_call, take_call
 from ._results import Entry, Explanation, Result, Row, entry_of, explanation_of, rows_of, value_of
 from ._step_calls import StepResults, add_call, atomic_call, touch_call
+from ._watch_call import Watch, Watched
 from .steps import AtomicStep
 
 # Python runs a signal's handler only between two waits, so this is how long Ctrl-C may take.
@@ -142,6 +143,18 @@ class Client(BaseClient):
         """Removes every key of the range. Not atomic: after Unknown, a part may be gone."""
         identity = Identity(request_id, make_request_id, timeout)
         self._run(delete_range_call(start, end, prefix, identity))
+
+    def watch(
+        self, start: Data = b"", end: Data = b"", *, prefix: Data = b"", resume: str | None = None,
+        with_rows: bool = False, whole_instants: bool = False, wait: float | None = None,
+    ) -> Iterator[Watched]:
+        """Every change to the range, in batches and without end. It may raise FellBehind.
+
+        The first batch comes when the watch is in force, and an empty one after `wait` idle seconds.
+        """
+        watch = Watch(start, end, prefix, resume, with_rows, whole_instants, wait)
+        while True:
+            yield watch.finish(self._call(_native.watch, watch.next_arguments()))
 
     def explain_get(self, key: Data, *, timeout: float | None = None) -> Explanation:
         """A lookup that also reports the path that it took."""

@@ -23,3 +23,4 @@ explain_get = insert = put = delete = scan = load = get
 atomic = add = touch = get
 claim = get
 take_rows = count = delete_range = get
+watch = get

@@ -10,7 +10,7 @@ DONE, NO, BAD_INPUT, REFUSED, UNKNOWN = range(5)
 # A roamtree_result as a plain tuple, which is several times quicker to make than a named one.
 Result = tuple[int, int, bytes | None, int, int, tuple[tuple[bytes, bytes, float | None], ...],
                tuple[tuple[str, int, str, str, str], ...], str, str | None, int,
-               tuple[int, ...], int, int]
+               tuple[int, ...], int, int, tuple[tuple[Any, ...], str, int, int] | None]
 
 
 class Entry(NamedTuple):
@@ -110,7 +110,7 @@ class Unknown(Error):
 
 def raise_unless_answered(result: Result, request_id: str | None = None) -> None:
     """Returns only if the outcome is DONE or NO."""
-    _, outcome, _, _, _, _, _, message, made_id, _, _, _, _ = result
+    _, outcome, _, _, _, _, _, message, made_id, _, _, _, _, _ = result
     if outcome == BAD_INPUT:
         raise BadInput(message)
     if outcome == REFUSED:

@@ -1,0 +1,72 @@
+"""The arguments and results of watch. See docs/watching.md."""
+
+from collections.abc import Callable
+from itertools import repeat
+from typing import Any, NamedTuple
+
+from ._arguments import Data, flag, milliseconds, wrong_type
+from ._calls import Arguments, range_of
+from ._results import NO, BadInput, No, Result, raise_unless_answered
+
+# The flags of roamtree/c.h.
+WITH_ROWS, WHOLE_INSTANTS = 1, 2
+
+
+class Change(NamedTuple):
+    """`kind` is "put", "delete", "expire" or "delete-range", which cleared the keys in [key, end).
+
+    Only a put has a `value`, and `expires_at` unless it is permanent. `previous` is what the key
+    held before, if anything.
+    """
+
+    kind: str
+    key: bytes
+    value: bytes | None
+    expires_at: float | None
+    previous: bytes | None
+    end: bytes | None
+
+
+class Watched(NamedTuple):
+    """Some changes, and the token that resumes after them."""
+
+    changes: list[Change]
+    token: str
+    # False while more of the first rows are to come.
+    in_force: bool
+    # All the changes so far are known to make up one instant.
+    is_instant: bool
+
+
+class FellBehind(No):
+    """Some changes after the last token are no longer kept. Begin again, with the rows."""
+
+
+class Watch:
+    """A series of calls, each of which resumes from the token of the last."""
+
+    def __init__(self, start: Data, end: Data, prefix: Data, resume: str | None, with_rows: bool,
+                 whole_instants: bool, wait: float | None) -> None:
+        if resume is not None and not isinstance(resume, str):
+            raise wrong_type("resume", "a str", resume)
+        if resume == "":
+            raise BadInput("The token is empty; use None to begin a new watch.")
+        self._range = range_of(start, end, prefix)
+        self._token = resume
+        self._flags = ((WITH_ROWS if flag("with_rows", with_rows) else 0)
+                       | (WHOLE_INSTANTS if flag("whole_instants", whole_instants) else 0))
+        self._wait_ms = milliseconds(wait)
+
+    def next_arguments(self) -> Arguments:
+        return (*self._range, self._token, self._flags, self._wait_ms)
+
+    def finish(self, result: Result) -> Watched:
+        raise_unless_answered(result)
+        if result[1] == NO or result[13] is None:
+            raise FellBehind("Some changes are no longer kept; begin again with the rows.")
+        changes, token, in_force, is_instant = result[13]
+        self._token = token
+        # As in rows_of.
+        new_change: Callable[..., Any] = tuple.__new__
+        return Watched(list(map(new_change, repeat(Change), changes)), token, bool(in_force),
+                       bool(is_instant))

@@ -1,0 +1,245 @@
+#include "client/change_reader.h"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+#include "base/probes.h"
+#include "base/serialize.h"
+
+namespace roamtree::client {
+namespace {
+
+using Kind = walk::Change::Kind;
+
+// Each answer may bring a window of rows.
+constexpr size_t kMostBeginningsAtOnce = 16;
+
+// Whether the group has been retired, or given up by a rescue.
+bool is_gone(GroupId group, const routing::Directory& directory) {
+  return raw(group) <= directory.get().last_group() && directory.members_of(group).empty();
+}
+
+// One request. A beginning has the top group, and is routed by its key.
+class ChangeCall final : public Call {
+ public:
+  using Done = std::function<void(const Result&, const pb::ChangeBatch&)>;
+
+  ChangeCall(GroupId group, std::string key, const pb::ChangeRequest& request,
+             const routing::Directory& directory, std::weak_ptr<bool> alive, Done done)
+      : group_(group),
+        key_(std::move(key)),
+        request_(serialize(request)),
+        directory_(directory),
+        alive_(std::move(alive)),
+        done_(std::move(done)) {}
+
+  std::string input_error() const override { return ""; }
+  bool should_give_up() const override { return alive_.expired() || has_lost_its_group(); }
+  bool is_bulk() const override { return true; }
+  bool has_long_answers() const override { return true; }
+
+  void describe(pb::Continuation& continuation) const override {
+    continuation.set_group(raw(group_));
+    continuation.set_key(key_);
+    continuation.set_read_changes(request_);
+  }
+
+  Next take(pb::Reply& reply) override {
+    return batch_.ParseFromString(reply.value()) ? Next::kFinish : Next::kNothing;
+  }
+
+  void finish(Outcome outcome, std::string message) override {
+    if (alive_.expired()) return;
+    if (outcome == Outcome::kRefused && has_lost_its_group()) outcome = Outcome::kNo;
+    done_({.outcome = outcome, .message = std::move(message)}, batch_);
+  }
+
+ private:
+  bool has_lost_its_group() const { return group_ != kTopGroup && is_gone(group_, directory_); }
+
+  const GroupId group_;
+  const std::string key_;
+  const std::string request_;
+  const routing::Directory& directory_;
+  const std::weak_ptr<bool> alive_;
+  const Done done_;
+  pb::ChangeBatch batch_;
+};
+
+}  // namespace
+
+ChangeReader::ChangeReader(Engine& engine, StreamPlace from, const Options& options,
+                           Listener& listener)
+    : engine_(engine), options_(options), listener_(listener), place_(std::move(from)) {
+  for (const auto& [group, legs] : place_.legs()) {
+    unchecked_legs_ += std::ranges::count_if(legs, &Leg::is_unchecked);
+  }
+  tick();
+}
+
+bool ChangeReader::is_at_one_instant() const {
+  if (!is_in_force() || place_.legs().size() != 1) return false;
+  const std::list<Leg>& legs = place_.legs().begin()->second;
+  return legs.size() == 1 && legs.front().is_settled;
+}
+
+void ChangeReader::pause(bool is_paused) {
+  if (!std::exchange(is_paused_, is_paused) || is_paused) return;
+  begin_more();
+  for (const GroupId group : std::exchange(put_off_, {})) read(group);
+  tick();
+}
+
+void ChangeReader::tick() {
+  if (is_paused_ || is_tick_set_) return;
+  begin_more();
+  std::vector<GroupId> groups;
+  for (const auto& [group, legs] : place_.legs()) groups.push_back(group);
+  for (const GroupId group : groups) read(group);
+  is_tick_set_ = true;
+  Timers& timers = engine_.timers();
+  timers.at(timers.now() + options_.interval, [this, alive = std::weak_ptr(alive_)] {
+    if (alive.expired()) return;
+    is_tick_set_ = false;
+    tick();
+  });
+}
+
+// The routes are only hints, by which several groups are asked at once.
+void ChangeReader::begin_more() {
+  if (is_paused_) return;
+  const routing::Routes::Map& routes = engine_.routes().all();
+  for (const KeyRange& keys : place_.unbegun()) {
+    if (!begin_at(keys.low, keys.high)) return;
+    for (auto route = routes.upper_bound(keys.low);
+         route != routes.end() && is_below(route->first, keys.high); ++route) {
+      if (!begin_at(route->first, keys.high)) return;
+    }
+  }
+}
+
+bool ChangeReader::begin_at(const std::string& key, const std::string& high) {
+  if (beginning_.size() >= kMostBeginningsAtOnce) return false;
+  const std::optional<routing::Owner> owner = engine_.routes().find(Position{key});
+  const GroupId likely = owner ? owner->group : kTopGroup;
+  if (!beginning_.insert(likely).second) return true;
+  pb::ChangeRequest request;
+  // Without rows, one answer covers all that the group has of the range.
+  request.set_bound(options_.with_rows ? high : place_.range().high);
+  request.set_with_rows(options_.with_rows);
+  const auto done = [this, likely](const Result& result, const pb::ChangeBatch& batch) {
+    beginning_.erase(likely);
+    if (result.outcome != Outcome::kDone) return listener_.failed(result);
+    take_beginning(batch);
+    listener_.progressed();
+    begin_more();
+  };
+  engine_.start(
+      std::make_unique<ChangeCall>(kTopGroup, key, request, engine_.directory(), alive_, done), {});
+  return true;
+}
+
+// Some of its keys may have begun meanwhile, by another answer.
+void ChangeReader::take_beginning(const pb::ChangeBatch& batch) {
+  const KeyRanges offered = routing::to_ranges(batch.ranges());
+  const KeyRanges keys = intersection_of(offered, place_.unbegun());
+  if (keys.empty()) return;
+  place_.begin(GroupId{batch.group()},
+               {.keys = keys, .cursor = batch.cursor(), .is_settled = batch.is_settled()});
+  if (keys == offered) return listener_.began(keys, batch.last_mark(), batch.rows());
+  std::string packed;
+  tree::RowWriter writer(packed);
+  for (tree::RowReader rows(batch.rows()); const std::optional<tree::Row> row = rows.next();) {
+    if (contains_key(keys, row->key)) writer.add(*row);
+  }
+  listener_.began(keys, batch.last_mark(), packed);
+}
+
+void ChangeReader::read(GroupId group) {
+  if (reading_.contains(group)) return;
+  if (is_paused_) {
+    put_off_.insert(group);
+    return;
+  }
+  place_.tidy(group);
+  const StreamPlace::Next next = place_.next_to_read(group);
+  if (next.leg == nullptr || (holds_changes_ && !next.leg->is_unchecked)) return;
+  pb::ChangeRequest request;
+  request.set_bound(next.leg->keys.back().high);
+  *request.mutable_cursor() = next.leg->cursor;
+  request.set_group(raw(group));
+  if (next.until) request.set_until(*next.until);
+  request.set_with_previous(options_.with_previous);
+  request.set_with_retimes(options_.with_retimes);
+  reading_.insert(group);
+  engine_.start(std::make_unique<ChangeCall>(
+                    group, next.leg->keys.front().low, request, engine_.directory(), alive_,
+                    std::bind_front(&ChangeReader::take_answer, this, group, std::ref(*next.leg))),
+                {});
+}
+
+void ChangeReader::take_answer(GroupId group, Leg& leg, const Result& result,
+                               const pb::ChangeBatch& batch) {
+  if (result.outcome != Outcome::kDone && result.outcome != Outcome::kNo) {
+    reading_.erase(group);
+    return listener_.failed(result);
+  }
+  if (std::exchange(leg.is_unchecked, false)) unchecked_legs_--;
+  std::set<GroupId> to_ask;
+  if (result.outcome == Outcome::kNo) {
+    fall_behind(leg, KeyRanges(leg.keys));
+  } else {
+    take_changes(group, leg, batch, to_ask);
+  }
+  if (!batch.is_at_end()) to_ask.insert(group);
+  reading_.erase(group);
+  place_.tidy(group);
+  listener_.progressed();
+  for (const GroupId each : to_ask) read(each);
+}
+
+void ChangeReader::take_changes(GroupId group, Leg& leg, const pb::ChangeBatch& batch,
+                                std::set<GroupId>& targets) {
+  for (std::string_view list = batch.changes(); auto change = walk::take_change(list);) {
+    if (!change->is_of_range()) {
+      if (contains_key(leg.keys, change->row.key)) changes_.push_back(*change);
+      continue;
+    }
+    const KeyRanges keys = intersection_of(leg.keys, {change->range()});
+    if (keys.empty()) continue;
+    if (change->kind == Kind::kEraseRange) {
+      for (const KeyRange& part : keys) {
+        change->row.key = part.low;
+        change->high = part.high;
+        changes_.push_back(*change);
+      }
+    }
+    give_changes();
+    if (change->kind == Kind::kGap) fall_behind(leg, keys);
+    if (change->kind != Kind::kMovedAway) continue;
+    RT_REACHED("stream: a reader followed keys that had moved");
+    pb::StreamCursor adoption;
+    adoption.set_source(raw(group));
+    adoption.set_move(change->move);
+    place_.hand_over(leg, keys, change->target, adoption);
+    targets.insert(change->target);
+  }
+  give_changes();
+  leg.cursor = batch.cursor();
+  leg.complete_mark = std::max(leg.complete_mark, batch.complete_mark());
+  leg.is_settled = batch.is_settled();
+}
+
+void ChangeReader::give_changes() {
+  if (!changes_.empty()) listener_.changed(changes_);
+  changes_.clear();
+}
+
+void ChangeReader::fall_behind(Leg& leg, const KeyRanges& keys) {
+  RT_REACHED("stream: a reader fell behind");
+  place_.forget(leg, keys);
+  listener_.fell_behind(keys);
+}
+
+}  // namespace roamtree::client

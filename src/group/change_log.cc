@@ -1,0 +1,80 @@
+#include "group/change_log.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/bound.h"
+
+namespace roamtree::group {
+namespace {
+
+// Several seconds of the busiest group's writes. docs/watching.md states it.
+const Bound kMostBytes{"bytes of changes that a replica keeps", 16 << 20, /*least=*/16 << 10};
+// Records are dropped a block at a time.
+constexpr size_t kBlocks = 256;
+
+struct [[gnu::packed]] Header {
+  uint64_t digest = 0;
+  uint32_t size = 0;
+};
+
+Header header_of(std::string_view bytes) {
+  Header header;
+  std::memcpy(&header, bytes.data(), sizeof header);
+  return header;
+}
+
+}  // namespace
+
+size_t most_bytes_of_changes() { return kMostBytes.value(); }
+
+std::deque<ChangeLog::Block>::const_iterator ChangeLog::block_at(uint64_t offset) const {
+  return std::prev(std::ranges::upper_bound(blocks_, offset, {}, &Block::offset));
+}
+
+bool ChangeLog::has(Cursor cursor) const {
+  if (cursor.offset < first_offset() || cursor.offset >= end_.offset) return cursor == end_;
+  const Block& block = *block_at(cursor.offset);
+  const std::string_view rest = std::string_view(block.bytes).substr(cursor.offset - block.offset);
+  return rest.size() >= sizeof(Header) && header_of(rest).digest == cursor.digest;
+}
+
+// A made-up cursor can point into a record, so no size is trusted.
+Cursor ChangeLog::read(Cursor from,
+                       absl::FunctionRef<bool(uint64_t, std::string_view)> take) const {
+  if (from == end_) return end_;
+  for (auto block = block_at(from.offset); block != blocks_.end(); ++block) {
+    const std::string_view bytes = block->bytes;
+    for (size_t at = std::max(from.offset, block->offset) - block->offset;
+         at + sizeof(Header) <= bytes.size();) {
+      const Header header = header_of(bytes.substr(at));
+      const uint64_t offset = block->offset + at;
+      if (!take(offset, bytes.substr(at + sizeof header, header.size))) {
+        return {offset, header.digest};
+      }
+      at += sizeof header + header.size;
+    }
+  }
+  return end_;
+}
+
+void ChangeLog::append(std::string_view record) {
+  const Header header{end_.digest, static_cast<uint32_t>(record.size())};
+  const size_t size = sizeof header + record.size();
+  const size_t block_bytes = kMostBytes.value() / kBlocks;
+  if (blocks_.empty() || blocks_.back().bytes.size() + size > block_bytes) {
+    // Large records leave much of a block unused.
+    if (!blocks_.empty() && size > block_bytes / 16) blocks_.back().bytes.shrink_to_fit();
+    while (!blocks_.empty() && kMostBytes.is_exceeded_by(bytes() - blocks_.front().bytes.size())) {
+      drop_oldest();
+    }
+    blocks_.push_back({.offset = end_.offset});
+    blocks_.back().bytes.reserve(std::max(block_bytes, size));
+  }
+  blocks_.back().bytes.append(reinterpret_cast<const char*>(&header), sizeof header).append(record);
+  end_ = {end_.offset + size, XXH3_64bits_withSeed(record.data(), record.size(), end_.digest)};
+}
+
+}  // namespace roamtree::group

@@ -1,0 +1,59 @@
+// The latest records of one group's stream of changes (change_stream.h), in one replica's memory.
+//
+// A *cursor* names a place between two records, by the bytes before it and a hash of them all. It
+// means the same on every replica, and is found on none whose history differs, as it does after a
+// restore from old disks. Only the cursor of the end is replicated state. How far back a replica
+// reaches is its own affair: after a start or a snapshot, it has nothing from before that state.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <deque>
+#include <string>
+#include <string_view>
+
+namespace roamtree::group {
+
+struct Cursor {
+  uint64_t offset = 0;
+  uint64_t digest = 0;
+
+  bool operator==(const Cursor&) const = default;
+};
+
+class ChangeLog {
+ public:
+  explicit ChangeLog(Cursor end = {}) : end_(end) {}
+
+  Cursor end() const { return end_; }
+  uint64_t first_offset() const { return blocks_.empty() ? end_.offset : blocks_.front().offset; }
+  size_t bytes() const { return end_.offset - first_offset(); }
+  // Any cursor may be asked about.
+  bool has(Cursor cursor) const;
+  // Shows each record from a cursor that the log has, with its offset, until `take` returns false.
+  // Returns the cursor before the record that was not taken, or the end.
+  Cursor read(Cursor from, absl::FunctionRef<bool(uint64_t, std::string_view)> take) const;
+
+  // This may drop the oldest records.
+  void append(std::string_view record);
+  void drop_oldest() { blocks_.pop_front(); }
+  void drop_all() { blocks_.clear(); }
+
+ private:
+  // Each record follows a header, which has the digest before it and its size.
+  struct Block {
+    uint64_t offset = 0;
+    std::string bytes;
+  };
+
+  std::deque<Block>::const_iterator block_at(uint64_t offset) const;
+
+  std::deque<Block> blocks_;
+  Cursor end_;
+};
+
+// The most bytes that a log holds.
+size_t most_bytes_of_changes();
+
+}  // namespace roamtree::group

@@ -1,0 +1,211 @@
+#include "group/change_stream.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/bound.h"
+#include "base/check.h"
+#include "base/probes.h"
+#include "routing/routes.h"
+#include "tree/rows.h"
+
+namespace roamtree::group {
+namespace {
+
+using Kind = walk::Change::Kind;
+
+// They are part of every checkpoint.
+const Bound kMostSubscribedRanges{"ranges that are subscribed to in a group", 512, /*least=*/1};
+// Far more than a group adopts in the life of a token.
+constexpr size_t kMostAdoptionsKept = 16384;
+
+// The first range of the set that ends beyond the key.
+KeyRanges::const_iterator first_beyond(const KeyRanges& set, std::string_view key) {
+  return std::ranges::partition_point(
+      set, [&](const KeyRange& range) { return !is_below(key, range.high); });
+}
+
+bool covers(const KeyRanges& set, const KeyRange& range) {
+  const auto found = first_beyond(set, range.low);
+  return found != set.end() && found->low <= range.low &&
+         lower_high(range.high, found->high) == range.high;
+}
+
+walk::Change change_of_range(Kind kind, const KeyRange& range) {
+  return {.kind = kind, .row = {.key = range.low}, .high = range.high};
+}
+
+}  // namespace
+
+void add_subscription(KeyRanges& set, const KeyRanges& added) {
+  set = union_of(set, added);
+  if (kMostSubscribedRanges.is_exceeded_by(set.size())) set = {{set.front().low, set.back().high}};
+}
+
+void ChangeStream::save(pb::SavedGroup& saved) const {
+  if (subscribed_.empty() && log_.end() == Cursor{}) return;
+  pb::SavedGroup::Stream& stream = *saved.mutable_stream();
+  *stream.mutable_subscribed() = routing::to_routes(subscribed_);
+  *stream.mutable_renewed() = routing::to_routes(renewed_);
+  stream.set_offset(log_.end().offset);
+  stream.set_digest(log_.end().digest);
+}
+
+void ChangeStream::restore(const pb::SavedGroup& saved) {
+  subscribed_ = routing::to_ranges(saved.stream().subscribed());
+  renewed_ = routing::to_ranges(saved.stream().renewed());
+  log_ = ChangeLog({saved.stream().offset(), saved.stream().digest()});
+}
+
+bool ChangeStream::is_subscribed(const KeyRange& range) const { return covers(subscribed_, range); }
+
+bool ChangeStream::is_renewed(const KeyRange& range) const { return covers(renewed_, range); }
+
+bool ChangeStream::is_any_subscribed(const KeyRange& range) const {
+  const auto found = first_beyond(subscribed_, range.low);
+  return found != subscribed_.end() && found->overlaps(range);
+}
+
+std::optional<Cursor> ChangeStream::find_adoption(GroupId source, uint64_t move) const {
+  const auto found = std::find_if(adoptions_.rbegin(), adoptions_.rend(), [&](const auto& each) {
+    return each.source == source && each.move == move;
+  });
+  if (found == adoptions_.rend()) return std::nullopt;
+  return found->cursor;
+}
+
+void ChangeStream::export_to(pb::Slice& slice) const {
+  *slice.mutable_subscribed() =
+      routing::to_routes(intersection_of(subscribed_, {{slice.low(), slice.high()}}));
+}
+
+void ChangeStream::begin(const Command& command) {
+  command_ = command;
+  gathered_.clear();
+  gathered_sizes_.clear();
+}
+
+// A record spells out its key and the row that it replaced, so one command can make hundreds of
+// times its own size. What the log could not hold becomes a gap.
+void ChangeStream::add(const walk::Change& change) {
+  const size_t before = gathered_.size();
+  if (before > most_bytes_of_changes()) return;
+  walk::append_change(gathered_, change);
+  gathered_sizes_.push_back(gathered_.size() - before);
+}
+
+void ChangeStream::commit() {
+  if (gathered_.size() > most_bytes_of_changes()) {
+    begin(command_);
+    gathered_.shrink_to_fit();
+    add({.kind = Kind::kGap});
+  }
+  std::string_view rest = gathered_;
+  for (const uint32_t size : gathered_sizes_) {
+    log_.append(rest.substr(0, size));
+    rest.remove_prefix(size);
+  }
+  if (has_subscriptions()) return;
+  log_.drop_all();
+  adoptions_.clear();
+  std::string().swap(gathered_);
+}
+
+void ChangeStream::note(const tree::RowChange& change, const tree::Node* leaf) {
+  const std::string_view key = change.row.key;
+  if (!contains_key(subscribed_, key)) return;
+  walk::Change record{.label = command_.label, .row = change.row};
+  const bool is_put = change.kind == tree::RowChange::Kind::kPut;
+  if (is_put && !command_.kind) {
+    record.kind = Kind::kRetime;
+    return add(record);
+  }
+  // A load has read these nodes, and has not yet replaced them.
+  if (leaf == nullptr) leaf = tree::descend(nodes_, branches_.find({key})->branch, {key});
+  RT_CHECK(leaf != nullptr);
+  record.previous = leaf->find(key);
+  if (!is_put) {
+    record.kind = change.kind == tree::RowChange::Kind::kDelete ? Kind::kDelete : Kind::kExpire;
+  } else if (record.previous && tree::has_expired(record.previous->expiry, command_.now_ms) &&
+             command_.kind != pb::Write::RESOLVE) {
+    // A pinned row does not expire, so a resolution never comes here.
+    RT_REACHED("stream: a put replaced a hold that had ended");
+    add({Kind::kExpire, record.label, {.key = key}, std::exchange(record.previous, std::nullopt)});
+  }
+  if (planted(Bug::kDropResolvedChanges) && command_.kind == pb::Write::RESOLVE) return;
+  add(record);
+}
+
+void ChangeStream::note_erasure(tree::NodeSource& nodes, const tree::Branch& branch,
+                                const KeyRange& range) {
+  if (!is_any_subscribed(range)) return;
+  if (command_.kind == pb::Write::DELETE_RANGE) {
+    walk::Change record = change_of_range(Kind::kEraseRange, range);
+    record.label = command_.label;
+    return add(record);
+  }
+  tree::for_each_leaf(nodes, branch.root, range, [&](const tree::Node& leaf) {
+    using enum tree::RowChange::Kind;
+    const size_t end = leaf.count_below(range.high);
+    for (size_t index = leaf.lower_bound(range.low); index < end; index++) {
+      const bool has_ended = tree::has_expired(leaf.expiry_at(index), command_.now_ms);
+      note({has_ended ? kExpire : kDelete, {.key = leaf.key_at(index)}}, &leaf);
+    }
+  });
+}
+
+void ChangeStream::subscribe(const pb::Command::Subscribe& command) {
+  renew(routing::to_ranges(command.ranges()));
+  if (command.is_review()) keep_only(std::exchange(renewed_, {}));
+}
+
+// A new subscription begins with a gap that is labelled with the time. So no cursor beyond it is
+// found in a group that has been restored to before it.
+void ChangeStream::renew(const KeyRanges& ranges) {
+  const KeyRanges before = subscribed_;
+  add_subscription(renewed_, ranges);
+  add_subscription(subscribed_, renewed_);
+  for (const KeyRange& added : difference_of(subscribed_, before)) {
+    walk::Change gap = change_of_range(Kind::kGap, added);
+    gap.label = command_.now_ms;
+    std::string record;
+    walk::append_change(record, gap);
+    log_.append(record);
+  }
+}
+
+void ChangeStream::end_subscriptions() {
+  renewed_.clear();
+  keep_only({});
+}
+
+void ChangeStream::keep_only(KeyRanges kept) {
+  for (const KeyRange& ended : difference_of(subscribed_, kept)) {
+    RT_REACHED("stream: a subscription ended");
+    add(change_of_range(Kind::kGap, ended));
+  }
+  subscribed_ = std::move(kept);
+}
+
+// The home may have moved the ends of the slice's holds, to fit this group's time.
+void ChangeStream::note_adoption(GroupId source, const pb::Slice& slice, uint64_t label) {
+  const KeyRanges ranges = routing::to_ranges(slice.subscribed());
+  if (ranges.empty()) return;
+  if (!planted(Bug::kDropSubscriptionsInMove)) renew(ranges);
+  if (adoptions_.size() == kMostAdoptionsKept) adoptions_.pop_front();
+  adoptions_.push_back({source, slice.number(), log_.end()});
+  for (tree::RowReader rows(slice.rows()); const std::optional<tree::Row> row = rows.next();) {
+    if (row->expiry == tree::kNoExpiry || !contains_key(ranges, row->key)) continue;
+    add({.kind = Kind::kRetime, .label = label, .row = *row});
+  }
+}
+
+void ChangeStream::note_moved_away(const KeyRange& range, GroupId target, uint64_t move) {
+  if (!is_any_subscribed(range)) return;
+  walk::Change record = change_of_range(Kind::kMovedAway, range);
+  record.target = target;
+  record.move = move;
+  add(record);
+}
+
+}  // namespace roamtree::group

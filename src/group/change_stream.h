@@ -1,0 +1,103 @@
+// A group's stream of changes: what has happened to the rows that somebody has subscribed to.
+// client/change_reader.h tells how it is read.
+//
+// Every replica derives the same stream from the entries that it applies, so a reader can go on at
+// any new home. It is kept in memory, within a bound (change_log.h), so no writer waits for a
+// reader.
+//
+// Subscriptions are replicated state, and name no reader. Their lifetime needs no clock: now and
+// then the home logs a *review*, which ends those that have not been renewed since the last one.
+//
+// Invariants:
+//
+//  1. Each change to a subscribed key is in the stream, or else a kGap over that key is, before any
+//     later change of it. A subscription that ends leaves such a gap, and so does a rescue.
+//  2. A slice carries the subscriptions to its keys. The source's stream says where they went,
+//  after
+//     their last change there, and the target remembers where in its own stream they came.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/key_ranges.h"
+#include "group/change_log.h"
+#include "group/owned_branches.h"
+#include "proto/group.pb.h"
+#include "tree/edit.h"
+#include "walk/change_list.h"
+
+namespace roamtree::group {
+
+class ChangeStream final : public tree::RowObserver {
+ public:
+  ChangeStream(tree::NodeSource& nodes, const OwnedBranches& branches)
+      : nodes_(nodes), branches_(branches) {}
+
+  void save(pb::SavedGroup& saved) const;
+  void restore(const pb::SavedGroup& saved);
+
+  bool has_subscriptions() const { return !subscribed_.empty(); }
+  // Each is true only if it holds for every key of the range.
+  bool is_subscribed(const KeyRange& range) const;
+  bool is_renewed(const KeyRange& range) const;
+  const ChangeLog& log() const { return log_; }
+  void drop_oldest() { log_.drop_oldest(); }
+  // Where the group adopted a slice with subscriptions, if this replica still knows.
+  std::optional<Cursor> find_adoption(GroupId source, uint64_t move) const;
+  void export_to(pb::Slice& slice) const;
+
+  // A command's records are gathered between these two, since it may find a node missing and be
+  // applied again. While nothing is subscribed to, a write needs neither.
+  struct Command {
+    // Empty for a command that is not a write.
+    std::optional<pb::Write::Kind> kind;
+    uint64_t label = 0;
+    uint64_t now_ms = 0;
+  };
+  void begin(const Command& command);
+  void commit();
+  // For a command whose changes were decided in another group.
+  void relabel(uint64_t label) { command_.label = label; }
+
+  void note(const tree::RowChange& change, const tree::Node* leaf) override;
+  void note_erasure(tree::NodeSource& nodes, const tree::Branch& branch,
+                    const KeyRange& range) override;
+
+  // These are for commands that can no longer fail.
+  void subscribe(const pb::Command::Subscribe& command);
+  void note_adoption(GroupId source, const pb::Slice& slice, uint64_t label);
+  void note_moved_away(const KeyRange& range, GroupId target, uint64_t move);
+  void end_subscriptions();
+
+ private:
+  struct Adoption {
+    GroupId source;
+    uint64_t move;
+    Cursor cursor;
+  };
+
+  bool is_any_subscribed(const KeyRange& range) const;
+  void add(const walk::Change& change);
+  void renew(const KeyRanges& ranges);
+  void keep_only(KeyRanges kept);
+
+  tree::NodeSource& nodes_;
+  const OwnedBranches& branches_;
+  KeyRanges subscribed_;
+  // Those that have been asked for since the last review.
+  KeyRanges renewed_;
+  ChangeLog log_;
+  std::deque<Adoption> adoptions_;
+
+  Command command_;
+  std::string gathered_;
+  std::vector<uint32_t> gathered_sizes_;
+};
+
+// Adds a range to a set of subscriptions. One that has too many ranges is widened into one.
+void add_subscription(KeyRanges& set, const KeyRanges& added);
+
+}  // namespace roamtree::group

@@ -1,0 +1,211 @@
+#include "home/stream_service.h"
+
+#include <algorithm>
+
+#include "base/bound.h"
+#include "base/check.h"
+#include "base/probes.h"
+#include "base/serialize.h"
+#include "home/atomic/pin_gate.h"
+#include "proto/stream.pb.h"
+#include "tree/rows.h"
+
+namespace roamtree::home {
+namespace {
+
+// A subscription lasts for between one and two of these after it was last read. A token is promised
+// to be good for a minute.
+const Bound kReviewIntervalMs{"milliseconds between reviews of subscriptions", 75'000,
+                              /*least=*/1000};
+// An answer passes over at most so many windows of other keys' changes.
+constexpr uint64_t kWindowsSearched = 8;
+// What a range or a leaf counts towards a window, besides its bytes.
+constexpr size_t kFramingBytes = 32;
+
+// It was parsed when it arrived.
+pb::ChangeRequest request_of(const pb::Continuation& continuation) {
+  pb::ChangeRequest request;
+  RT_CHECK(request.ParseFromString(continuation.read_changes()));
+  return request;
+}
+
+void set_cursor(group::Cursor cursor, pb::ChangeBatch& batch) {
+  batch.mutable_cursor()->set_offset(cursor.offset);
+  batch.mutable_cursor()->set_digest(cursor.digest);
+}
+
+}  // namespace
+
+bool StreamService::has_cursor(const pb::Continuation& continuation) {
+  return request_of(continuation).has_cursor();
+}
+
+bool StreamService::needs_confirmation(const pb::Continuation& continuation) const {
+  return !find_cursor(request_of(continuation));
+}
+
+std::optional<group::Cursor> StreamService::find_cursor(const pb::ChangeRequest& request) const {
+  // A request for a group that has been retired is led to the owner of its key.
+  if (!request.has_cursor() || GroupId{request.group()} != leadership_.group().id()) {
+    return std::nullopt;
+  }
+  const pb::StreamCursor& named = request.cursor();
+  const std::optional<group::Cursor> cursor =
+      named.move() != 0 ? stream_.find_adoption(GroupId{named.source()}, named.move())
+                        : group::Cursor{named.offset(), named.digest()};
+  if (cursor && stream_.log().has(*cursor)) return cursor;
+  if (planted(Bug::kSkipLostChanges)) return stream_.log().end();
+  return std::nullopt;
+}
+
+void StreamService::renew(const KeyRange& range) {
+  if (!stream_.is_renewed(range)) group::add_subscription(wanted_, {range});
+}
+
+bool StreamService::begin(pb::Continuation& continuation, const group::OwnedBranch& owned) {
+  const group::Group& group = leadership_.group();
+  const pb::ChangeRequest request = request_of(continuation);
+  const KeyRange range{continuation.key(), request.bound()};
+  renew(range);
+  if (!stream_.is_subscribed(range)) return false;
+
+  pb::ChangeBatch batch;
+  const KeyRanges keys = request.with_rows() ? pack_rows(range, owned.branch, *batch.mutable_rows())
+                                             : served_keys(range);
+  if (keys.empty()) return false;
+  if (request.with_rows() && group.intents().has_pins() &&
+      awaits_intents(continuation, range.low, keys.back().high, group.intents())) {
+    return false;
+  }
+  *batch.mutable_ranges() = routing::to_routes(keys);
+  batch.set_group(raw(group.id()));
+  batch.set_last_mark(group.marks().last());
+  set_cursor(stream_.log().end(), batch);
+  describe_end({range.low, keys.back().high}, batch);
+  serialize(batch, *responder_.answer(leadership_, continuation, owned).mutable_value());
+  return true;
+}
+
+KeyRanges StreamService::pack_rows(const KeyRange& range, const tree::Branch& branch,
+                                   std::string& packed) const {
+  tree::NodeSource& nodes = leadership_.nodes();
+  const std::string_view high = lower_high(range.high, branch.range.high);
+  tree::RowWriter writer(packed);
+  std::string_view reached = range.low;
+  size_t leaves = 0;
+  for (const tree::Node* leaf = tree::descend(nodes, branch, {range.low}); leaf != nullptr;
+       leaf = nodes.get(leaf->right())) {
+    writer.add_leaf(*leaf, reached, high, tree::Direction::kForwards);
+    reached = lower_high(leaf->high(), high);
+    if (reached == high || packed.size() + ++leaves * kFramingBytes >= window_bytes_) {
+      return {{range.low, std::string(reached)}};
+    }
+  }
+  // A leaf is missing, and so those after it probably are too.
+  if (const std::optional<std::string> ahead =
+          tree::key_pages_away(nodes, branch, {reached}, window_bytes_ / tree::kPageBytes)) {
+    tree::for_each_leaf(nodes, branch.root,
+                        {std::string(reached), std::string(lower_high(*ahead, high))},
+                        [](const tree::Node& /*leaf*/) {});
+  }
+  if (leaves == 0) return {};
+  return {{range.low, std::string(reached)}};
+}
+
+KeyRanges StreamService::served_keys(const KeyRange& range) const {
+  const group::OwnedBranches::Map& branches = leadership_.group().owned_branches().all();
+  KeyRanges served;
+  size_t bytes = 0;
+  for (auto each = std::prev(branches.upper_bound(range.low));
+       each != branches.end() && is_below(each->first, range.high) && bytes < window_bytes_;
+       ++each) {
+    const KeyRange& keys = each->second.branch.range;
+    if (!each->second.sealed_for) append(served, keys);
+    bytes += kFramingBytes + keys.low.size() + keys.high.size();
+  }
+  return intersection_of(served, {range});
+}
+
+void StreamService::read(const pb::Continuation& continuation) {
+  Counters& counters = responder_.counters();
+  const pb::ChangeRequest request = request_of(continuation);
+  const std::optional<group::Cursor> from = find_cursor(request);
+  if (!from) {
+    counters.stream_cursors_lost++;
+    return responder_.answer(leadership_, continuation).set_status(pb::Reply::NO);
+  }
+  const KeyRange range{continuation.key(), request.bound()};
+  renew(range);
+  const uint64_t until = std::min(request.has_until() ? request.until() : UINT64_MAX,
+                                  from->offset + kWindowsSearched * window_bytes_);
+  pb::ChangeBatch batch;
+  std::string& list = *batch.mutable_changes();
+  const group::Cursor to = stream_.log().read(*from, [&](uint64_t offset, std::string_view record) {
+    if (offset >= until || list.size() >= window_bytes_) return false;
+    std::optional<walk::Change> change = walk::take_change(record);
+    if (!change || !change->touches(range)) return true;
+    if (change->kind == walk::Change::Kind::kRetime && !request.with_retimes()) return true;
+    if (!request.with_previous()) change->previous.reset();
+    walk::append_change(list, *change);
+    counters.streamed_changes++;
+    return true;
+  });
+  set_cursor(to, batch);
+  if (to == stream_.log().end()) describe_end(range, batch);
+  counters.stream_reads++;
+  serialize(batch, *responder_.answer(leadership_, continuation).mutable_value());
+}
+
+// A sealed key may be changing in another group already, and a pinned one may yet get a change that
+// was decided at any time since it was pinned.
+void StreamService::describe_end(const KeyRange& range, pb::ChangeBatch& batch) const {
+  const group::Group& group = leadership_.group();
+  batch.set_is_at_end(true);
+  batch.set_is_settled(true);
+  batch.set_complete_mark(group.marks().last());
+  const auto hold_at = [&](uint64_t mark) {
+    batch.set_is_settled(false);
+    batch.set_complete_mark(std::min(batch.complete_mark(), mark));
+  };
+  group.intents().visit_pins(range.low, range.high, group::Access::kRead,
+                             [&](const pb::Pin& pin, uint64_t) {
+                               if (!planted(Bug::kCompleteMarksPastPins)) hold_at(pin.last_mark());
+                             });
+  for (const auto& [target, partner] : group.owned_branches().partners()) {
+    if (!partner.sealed || !partner.sealed->overlaps(range)) continue;
+    hold_at(0);
+    // The stream will say so too, but only once group 0 has recorded the route.
+    if (!mover_.is_adopted_by(target)) continue;
+    RT_REACHED("stream: a reader was told of a move before its end");
+    walk::append_change(*batch.mutable_changes(), {.kind = walk::Change::Kind::kMovedAway,
+                                                   .row = {.key = partner.sealed->low},
+                                                   .high = partner.sealed->high,
+                                                   .target = target,
+                                                   .move = partner.last_sent});
+  }
+}
+
+Instant StreamService::turn(Instant now) {
+  if (wanted_.empty() && !stream_.has_subscriptions()) return review_at_ = kNever;
+  if (leadership_.group().level() < kStreams || !leadership_.has_applied(logged_at_)) return kNever;
+  const std::chrono::milliseconds interval(kReviewIntervalMs.value());
+  review_at_ = std::min(review_at_, now + interval);
+  std::erase_if(wanted_, [this](const KeyRange& range) { return stream_.is_renewed(range); });
+  const bool is_review = now >= review_at_;
+  if (wanted_.empty() && !is_review) return review_at_;
+
+  pb::Command command;
+  *command.mutable_subscribe()->mutable_ranges() = routing::to_routes(wanted_);
+  command.mutable_subscribe()->set_is_review(is_review);
+  const std::optional<replica::LogIndex> index = leadership_.propose(command);
+  if (!index) return kNever;
+  logged_at_ = *index;
+  wanted_.clear();
+  if (is_review) {
+    kReviewIntervalMs.note_use(interval.count());
+    review_at_ = now + interval;
+  }
+  return review_at_;
+}
+
+}  // namespace roamtree::home

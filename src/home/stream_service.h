@@ -1,0 +1,60 @@
+// Answers the readers of a group's stream of changes (client/change_reader.h), and logs their
+// subscriptions (group/change_stream.h).
+//
+// All that is in the stream is committed, so even a home that has been deposed may hand it out. A
+// majority must confirm only a beginning, and that a cursor cannot be read from.
+#pragma once
+
+#include <optional>
+
+#include "home/leadership.h"
+#include "home/move/mover.h"
+#include "home/responder.h"
+
+namespace roamtree::pb {
+class ChangeBatch;
+class ChangeRequest;
+}  // namespace roamtree::pb
+
+namespace roamtree::home {
+
+class StreamService {
+ public:
+  StreamService(Leadership& leadership, Responder& responder, const Mover& mover,
+                uint32_t window_bytes)
+      : leadership_(leadership),
+        stream_(leadership.group().stream()),
+        responder_(responder),
+        mover_(mover),
+        window_bytes_(window_bytes) {}
+
+  // Whether the continuation reads on from a cursor, and so is for this group whoever owns its key.
+  static bool has_cursor(const pb::Continuation& continuation);
+  bool needs_confirmation(const pb::Continuation& continuation) const;
+  // Returns false if it must wait for its subscription to be logged, or for a node.
+  bool begin(pb::Continuation& continuation, const group::OwnedBranch& owned);
+  void read(const pb::Continuation& continuation);
+  // Logs what is due, and returns when it should next be called.
+  Instant turn(Instant now);
+
+ private:
+  std::optional<group::Cursor> find_cursor(const pb::ChangeRequest& request) const;
+  void renew(const KeyRange& range);
+  // Returns the keys whose rows it has packed, or none if a node is missing.
+  KeyRanges pack_rows(const KeyRange& range, const tree::Branch& branch, std::string& packed) const;
+  KeyRanges served_keys(const KeyRange& range) const;
+  void describe_end(const KeyRange& range, pb::ChangeBatch& batch) const;
+
+  Leadership& leadership_;
+  const group::ChangeStream& stream_;
+  Responder& responder_;
+  const Mover& mover_;
+  const uint32_t window_bytes_;
+
+  // Subscriptions that are yet to be logged.
+  KeyRanges wanted_;
+  replica::LogIndex logged_at_{};
+  Instant review_at_ = kNever;
+};
+
+}  // namespace roamtree::home

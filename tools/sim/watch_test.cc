@@ -1,0 +1,152 @@
+// Stories of watchers. Keys that begin with "a", "b" and "c" are in three groups.
+#include <gmock/gmock.h>
+
+#include "home/stream_memory.h"
+#include "sim/travel_story.h"
+
+namespace roamtree::sim {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr size_t kServersStreamBytes = 256 << 10;
+
+class WatchStory : public TravelStory {
+ protected:
+  WatchStory() : TravelStory(settings()) {}
+
+  static ClusterSettings settings() {
+    ClusterSettings settings;
+    settings.server.home.tidy_interval = 1h;
+    settings.server.home.max_stream_bytes = kServersStreamBytes;
+    return settings;
+  }
+
+  void SetUp() override {
+    TravelStory::SetUp();
+    ASSERT_TRUE(next().in_force);
+  }
+
+  // Alice's next call.
+  Watched next() {
+    std::optional<Watched> watched;
+    alice.host().post(
+        [&] { alice.engine().watch(options, [&](Watched ended) { watched = std::move(ended); }); });
+    RT_CHECK(cluster.wait_until([&] { return watched.has_value(); }));
+    Watched ended = std::move(watched).value_or(Watched{});
+    if (ended.result.ok()) options.resume = ended.token;
+    return ended;
+  }
+
+  // The changes until a call has none, as "KEY PREVIOUS>VALUE".
+  Keys changes() {
+    Keys seen;
+    for (size_t before = SIZE_MAX; std::exchange(before, seen.size()) != seen.size();) {
+      const Watched watched = next();
+      EXPECT_TRUE(watched.result.ok()) << watched.result.message;
+      for (const KeyChange& change : watched.changes) {
+        seen.push_back(
+            fmt::format("{} {}>{}", change.key, change.previous.value_or(""),
+                        change.kind == KeyChange::Kind::kExpire ? "ended" : change.value));
+      }
+    }
+    return seen;
+  }
+
+  size_t most_bytes_kept_by_a_server() {
+    size_t most = 0;
+    for (SimulatedServer& server : cluster.servers()) {
+      most = std::max(most, home::bytes_of_streams(server.process().replicas()));
+    }
+    return most;
+  }
+
+  WatchOptions options{.from = "a", .to = "d", .wait = 2s};
+};
+
+TEST_P(WatchStory, KeysThatLeftAndCameBackAreFollowedInOrder) {
+  const GroupId first = cluster.owner_of("b1");
+  bob.put("b1", "1");
+  move_away({"b1", "b2"});
+  bob.put("b1", "2");
+  cluster.wait(1s);
+  ASSERT_EQ(cluster.move({"b1", "b2"}, first), "");
+  bob.put("b1", "3");
+  EXPECT_THAT(changes(), ElementsAre("b1 >1", "b1 1>2", "b1 2>3"));
+}
+
+TEST_P(WatchStory, KeysAreFollowedThoughTheirRouteCannotBeRecorded) {
+  Trap& routes = cluster.intercept(
+      [](const Message& one) { return one.move().has_record() || one.move().has_recorded(); });
+  const std::string key = &cluster.home_of("a1") == &cluster.leader_of(kTopGroup) ? "b1" : "a1";
+  ASSERT_TRUE(cluster.begin_move({key, key + "~"}, cluster.owner_of("c")));
+  ASSERT_TRUE(cluster.wait_for(routes));
+  ASSERT_TRUE(bob.put(key + "~", "stays").ok());
+  EXPECT_THAT(changes(), ElementsAre(key + "~ >stays"));
+  routes.release();
+  bob.put(key, "moved");
+  EXPECT_THAT(changes(), ElementsAre(key + " >moved"));
+}
+
+TEST_P(WatchStory, ANewHomeHasWhatTheOldOneNeverSent) {
+  bob.put("a1", "before");
+  SimulatedServer& home = cluster.home_of("a1");
+  home.cut_power();
+  bob.put("a1", "after");
+  EXPECT_THAT(changes(), ElementsAre("a1 >before", "a1 before>after"));
+  home.start();
+}
+
+TEST_P(WatchStory, ATokenIsGoodForAMinuteInAnotherProcess) {
+  for (int minute = 0; minute < 4; minute++) {
+    const std::string key = fmt::format("c{}", minute);
+    bob.put(key, "held", {.ttl = 59s});
+    cluster.wait(60s);
+    alice.restart();
+    EXPECT_THAT(changes(), ElementsAre(key + " >held", key + " held>ended"));
+  }
+}
+
+TEST_P(WatchStory, NothingIsKeptOnceNobodyWatches) {
+  bob.put("a1", "kept");
+  EXPECT_GT(most_bytes_kept_by_a_server(), 0);
+  cluster.wait(155s);
+  bob.put("a1", "not kept");
+  EXPECT_EQ(most_bytes_kept_by_a_server(), 0);
+  EXPECT_EQ(next().result.outcome, Outcome::kNo);
+}
+
+TEST_P(WatchStory, ALapseIsReportedThoughAnotherWatcherKeptTheStreamAlive) {
+  options = {.from = "a", .to = "a9"};
+  next();
+  const WatchOptions lapsing = std::exchange(options, {.from = "a", .to = "a1", .wait = 20s});
+  for (const Instant end = cluster.now() + 155s; cluster.now() < end;) next();
+  bob.put("a2", "unseen");
+  options = lapsing;
+  Outcome outcome = next().result.outcome;
+  if (outcome == Outcome::kDone) outcome = next().result.outcome;
+  EXPECT_EQ(outcome, Outcome::kNo);
+}
+
+TEST_P(WatchStory, AServersStreamsShareOneBound) {
+  for (int write = 0; write < 30; write++) {
+    for (const char* key : {"a1", "b1", "c1"}) bob.put(key, fmt::format("{:8000}", write));
+  }
+  cluster.wait(1s);
+  EXPECT_LE(most_bytes_kept_by_a_server(), kServersStreamBytes);
+  EXPECT_EQ(next().result.outcome, Outcome::kNo);
+}
+
+TEST_P(WatchStory, AShiftOfHoldsIsNoChange) {
+  bob.put("a1", "held", {.ttl = 1h});
+  const std::optional<WallTime> end = bob.get("a1").expires_at;
+  cluster.skip_ahead(24h);
+  cluster.wait(10s);
+  ASSERT_GT(bob.get("a1").expires_at, end);
+  EXPECT_THAT(changes(), ElementsAre("a1 >held"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Adaptive, WatchStory, testing::Values(Policy::kAdaptive));
+
+}  // namespace
+}  // namespace roamtree::sim

@@ -1,0 +1,57 @@
+// Watchers that run beside the workload, on its clients, and so share all their faults.
+//
+// Each calls `watch` again and again with the last token, now and then after a rest or on another
+// client. One that has fallen behind begins again, with the rows.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "sim/cluster.h"
+#include "sim/watch_check.h"
+
+namespace roamtree::sim {
+
+class Watchers {
+ public:
+  // `keys` are those of the workload. In some runs nobody watches.
+  Watchers(Cluster& cluster, const std::vector<std::string>& keys, uint64_t seed);
+
+  void start();
+  // From now on, no watcher may miss a write for having begun too late.
+  void expect_all_rows();
+  // These two return what went wrong, or "".
+  std::string check() const;
+  // Waits until every watcher has seen all the keys of its range get this value, and stops them.
+  std::string stop_at(const std::string& last_value, Duration limit);
+
+ private:
+  struct Watcher {
+    WatchOptions options;
+    SimulatedClient* client = nullptr;
+    // The chance that a call is followed by a rest, or by a change of client.
+    double restlessness = 0;
+    // It expires when the call has ended, or its client has crashed.
+    std::weak_ptr<bool> call;
+    WatchRecord* record = nullptr;
+    bool wants_rows = false;
+  };
+
+  void begin(Watcher& watcher, bool with_rows);
+  void keep_calling(Watcher& watcher);
+  void call(Watcher& watcher);
+  void returned(Watcher& watcher, Watched watched);
+  bool has_seen_everywhere(const WatchRecord& record, const std::string& value) const;
+
+  Cluster& cluster_;
+  const std::vector<std::string>& keys_;
+  Random random_;
+  std::deque<Watcher> watchers_;
+  std::deque<WatchRecord> records_;
+  std::string last_refusal_;
+  bool has_stopped_ = false;
+};
+
+}  // namespace roamtree::sim
