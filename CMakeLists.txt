@@ -23,7 +23,7 @@ include(cmake/layers.cmake)
 # From the bottom up. A layer may use only those before it.
 foreach(layer
     src/base proto src/tree src/flow src/net src/store src/raft src/replica src/routing src/walk
-    src/group src/balance src/home src/client src/admin src/control src/server src/version
+    src/group src/balance src/home src/client src/backup src/admin src/control src/server src/version
     src/monitor src/gateway src/cli
     tools/check tools/traffic tools/model tools/sim tools/bench
     tools/cost tools/fuzz)

@@ -20,7 +20,7 @@ def test_a_backup_moves_rows_and_expiry_times_to_another_cluster(new_cluster, tm
     old("put", "long", "v", "--ttl", HOUR_S)
     ends_by = time.time() + HOUR_S
     old("put", "short", "v", "--ttl", 2)
-    assert "not a point in time" in old("backup", tmp_path / "backup").stderr
+    assert "as of" in old("backup", tmp_path / "backup").stderr
     assert [file.name for file in tmp_path.iterdir()] == ["backup"]
     wait_until(lambda: old("get", "short", expect=None).returncode == NO)
 
@@ -114,16 +114,25 @@ def test_with_tls_a_reader_may_back_up_but_only_a_writer_restore(locked, key, tm
     assert 0 < float(locked("read-only", "ttl", key).stdout) <= HOUR_S
 
 
+def without_its_dates(saved):
+    """They are in the last block, which in a plain scan has a word before it."""
+    last = end = 20
+    while end < len(saved):
+        last, end = end, end + 12 + int.from_bytes(saved[end:end + 4], "little")
+    return saved[:last]
+
+
+@pytest.mark.parametrize("flags", [[], ["--plain-scan"]], ids=["instant", "plain"])
 @pytest.mark.parametrize("damage, words", [
     (lambda saved: saved[:-12], "cut short"),
-    (lambda saved: saved[:saved.rindex(b"dates\n")], "cut short"),
+    (without_its_dates, "cut short"),
     (lambda saved: saved[:-100] + bytes([saved[-100] ^ 1]) + saved[-99:], "damaged"),
-    (lambda saved: saved[:16] + b"\4" + saved[17:], "newer"),
+    (lambda saved: saved[:16] + b"\5" + saved[17:], "newer"),
 ], ids=["truncated", "cut before its dates", "flipped", "newer"])
-def test_an_unsound_backup_stores_nothing(cluster, key, tmp_path, damage, words):
+def test_an_unsound_backup_stores_nothing(cluster, key, tmp_path, damage, words, flags):
     cluster("load", "-", stdin=lines((f"{key}{n}".encode(), bytes(10_000)) for n in range(200)))
     file = tmp_path / "backup"
-    cluster("backup", file)
+    cluster("backup", file, *flags)
     cluster("delete", f"{key}0")
     file.write_bytes(damage(file.read_bytes()))
     assert_one_sentence(cluster("restore", file, expect=BAD_INPUT), words)

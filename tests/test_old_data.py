@@ -89,7 +89,7 @@ def test_a_full_disk_holds_no_group_back_and_spoils_no_backup(commit, mount_smal
         fill_up(full)
         start(others)
         fleet("backup", tmp_path / "new backup", "--cluster", full.address, *PATIENTLY)
-        assert (tmp_path / "new backup").read_bytes()[VERSION_AT] == WITH_DATES
+        assert (tmp_path / "new backup").read_bytes()[VERSION_AT] >= WITH_DATES
         await_newest_level(fleet)
         assert_whole(fleet, facts)
 

@@ -105,6 +105,24 @@ groups:
         annotations:
           summary: "The certificate in --{{ $labels.flag }} of {{ $labels.instance }} ends within 30 days. Renew it, and restart the process."
 
+  - name: roamtree-backups
+    rules:
+      # It fires only where instants were fresh for over an hour of the last day, as `backup --follow` keeps them.
+      - alert: RoamtreeInstantsStopped
+        expr: |
+          max by (job) (roamtree_last_instant_age_seconds) > 60
+            and count_over_time((max by (job) (roamtree_last_instant_age_seconds) > 0 < 30)[1d:1m]) > 60
+        labels: {severity: ticket}
+        annotations:
+          summary: "No instant has been taken for over a minute. See whether `roamtree backup --follow` runs, and what it says."
+
+      - alert: RoamtreeStandbyBehind
+        expr: max by (job) (roamtree_standby_lag_seconds) > 30
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The standby is over 30 s behind. See whether `backup --follow` and `restore --follow` run, and what they say."
+
   - name: roamtree-gateways
     rules:
       - alert: RoamtreeGatewayNotServing

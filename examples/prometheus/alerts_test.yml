@@ -155,6 +155,25 @@ tests:
           - exp_labels: {instance: old, flag: tls, severity: ticket}
             exp_annotations: {summary: "The certificate in --tls of old ends within 30 days. Renew it, and restart the process."}
 
+  - name: a follower that stops is noticed, and a single backup is not taken for one
+    interval: 1m
+    input_series:
+      - {series: 'roamtree_last_instant_age_seconds{job="followed"}', values: 2x90 2+60x10}
+      - {series: 'roamtree_last_instant_age_seconds{job="nightly"}', values: 0x90 2+60x10}
+      - {series: 'roamtree_standby_lag_seconds{job="starved"}', values: 3x90 3+60x10}
+      - {series: 'roamtree_standby_lag_seconds{job="fed"}', values: 3x101}
+    alert_rule_test:
+      - alertname: RoamtreeInstantsStopped
+        eval_time: 95m
+        exp_alerts:
+          - exp_labels: {job: followed, severity: ticket}
+            exp_annotations: {summary: "No instant has been taken for over a minute. See whether `roamtree backup --follow` runs, and what it says."}
+      - alertname: RoamtreeStandbyBehind
+        eval_time: 95m
+        exp_alerts:
+          - exp_labels: {job: starved, severity: ticket}
+            exp_annotations: {summary: "The standby is over 30 s behind. See whether `backup --follow` and `restore --follow` run, and what they say."}
+
   - name: a gateway that is cut off pages, and one that missed a single check does not
     interval: 30s
     input_series:

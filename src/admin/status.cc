@@ -284,6 +284,7 @@ std::string ClusterStatus::to_json() const {
                               {"next_expiry_ms", group.next_expiry_ms}});
   }
   json["last_instant_age_ms"] = last_instant_age ? Json(last_instant_age->count()) : Json();
+  json["standby_lag_ms"] = standby_lag ? Json(standby_lag->count()) : Json();
   return json.dump(2, ' ', false, Json::error_handler_t::replace);
 }
 
@@ -302,6 +303,9 @@ std::string ClusterStatus::to_text() const {
   if (last_instant_age) {
     text += fmt::format("The last instant for a backup or a watch was taken {} s ago.\n",
                         *last_instant_age / 1s);
+  }
+  if (standby_lag) {
+    text += fmt::format("It is a standby, and {} s behind.\n", *standby_lag / 1s);
   }
   const auto shown =
       std::ranges::find_if(servers, [](const Server& one) { return !one.page.empty(); });

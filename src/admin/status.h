@@ -145,6 +145,8 @@ struct ClusterStatus {
   pb::Topology topology;
   // How long ago the last mark was made, for a backup or a watch (home/marks/mark_coordinator.h).
   std::optional<std::chrono::milliseconds> last_instant_age;
+  // If the cluster is a standby, the age of the instant that it holds (cli/standby.h).
+  std::optional<std::chrono::milliseconds> standby_lag;
   // Groups with fewer than three healthy replicas.
   std::vector<GroupId> under_replicated;
   // The keys that are not being served, according to each group's leader or, if it has none, a

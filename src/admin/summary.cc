@@ -236,7 +236,10 @@ void Summary::add_group(const pb::Directory::Group& listed) {
   group.time_behind = std::chrono::milliseconds(report.time_behind_ms());
   if (report.time_ms() != 0) group.time = from_unix_ms(report.time_ms());
   group.retention = std::chrono::milliseconds(report.retention_ms());
-  if (group.id == kTopGroup) status_.last_instant_age = age_of(report.last_instant_ms(), report);
+  if (group.id == kTopGroup) {
+    status_.last_instant_age = age_of(report.last_instant_ms(), report);
+    status_.standby_lag = age_of(report.standby_instant_ms(), report);
+  }
   status_.keys += group.keys;
 
   for (const pb::MemberProgress& member : report.progress()) {

@@ -1,88 +1,28 @@
 #include "cli/backup.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
-#include <filesystem>
+#include <functional>
 #include <memory>
-#include <optional>
 
-#include "cli/backup_file.h"
+#include "cli/backup_folder.h"
+#include "cli/backup_follower.h"
+#include "cli/capture_runner.h"
+#include "cli/draft_file.h"
 #include "cli/failure.h"
 #include "cli/records.h"
-#include "cli/terminal.h"
+#include "cli/row_text.h"
 #include "client/request_dates.h"
-#include "group/date_set.h"
-#include "net/socket.h"
-#include "store/file.h"
 
 namespace roamtree::cli {
 namespace {
 
-namespace fs = std::filesystem;
-
-void require(const store::Status& status) {
-  if (!status.ok()) throw Failure(Outcome::kBadInput, status.sentence);
-}
-
-// The backup's file. It is written under a name that no other backup can have, and renamed once it
-// is whole and durable. It holds every row, so only its owner may read it. A pipe or a device
-// cannot be replaced, and is written in place.
-class Output {
- public:
-  explicit Output(const fs::path& path) : path_(path) {
-    if (fs::exists(path) && !fs::is_regular_file(path)) {
-      file_ = net::Descriptor(open(path.c_str(), O_WRONLY | O_CLOEXEC));
-      check(static_cast<bool>(file_));
-      return;
-    }
-    path_ = fs::weakly_canonical(fs::absolute(path));
-    std::string draft = path_.string() + ".partial-XXXXXX";
-    file_ = net::Descriptor(mkostemp(draft.data(), O_CLOEXEC));
-    check(static_cast<bool>(file_));
-    draft_ = draft;
-  }
-  Output(const Output&) = delete;
-  ~Output() {
-    std::error_code ignored;
-    if (!draft_.empty()) fs::remove(draft_, ignored);
-  }
-
-  void write(std::string_view bytes) const {
-    while (!bytes.empty()) {
-      const ssize_t written = ::write(file_.get(), bytes.data(), bytes.size());
-      check(written > 0 || errno == EINTR);
-      if (written > 0) bytes.remove_prefix(written);
-    }
-  }
-
-  void commit() {
-    if (draft_.empty()) return;
-    check(fsync(file_.get()) == 0);
-    require(store::rename_file(draft_, path_));
-    draft_.clear();
-  }
-
- private:
-  void check(bool succeeded) const {
-    if (succeeded) return;
-    throw bad_input("Cannot write {} ({}); put the backup somewhere else.", path_.string(),
-                    std::generic_category().message(errno));
-  }
-
-  fs::path path_;
-  // Empty if there is none to remove.
-  fs::path draft_;
-  net::Descriptor file_;
-};
-
 pb::DateSet find_used_dates(Client& client) {
   pb::DateSet merged;
-  group::DateSet(ask_for_dates(client), kMaxDateIntervals).save(merged);
+  group::DateSet(ask_for_dates(client), backup::kMaxDateIntervals).save(merged);
   return merged;
 }
 
-uint64_t write_rows(Client& client, const KeyRange& range, BackupWriter::Sink sink) {
+// These two return a sentence on what they have done.
+std::string write_plain_scan(Client& client, const KeyRange& range, ByteSink sink) {
   ProgressLine progress;
   BackupWriter writer(std::move(sink), range);
   uint64_t count = 0;
@@ -92,7 +32,27 @@ uint64_t write_rows(Client& client, const KeyRange& range, BackupWriter::Sink si
   });
   // After the scan, so that they cover every write that it saw.
   writer.finish(find_used_dates(client));
-  return count;
+  return fmt::format("Backed up {} rows, each as it was when read: not a point in time.\n", count);
+}
+
+std::string write_instant(CaptureRunner& runner, const KeyRange& range, ByteSink sink) {
+  InstantWriter writer(std::move(sink), runner.new_header(range));
+  runner.start(client::StreamPlace(range), /*period=*/std::nullopt);
+  while (true) {
+    for (const pb::BackupBlock& block : runner.run()) {
+      writer.add(block);
+      if (!block.has_instant()) continue;
+      return fmt::format("Backed up {} rows and {} changes to them, as of {}.\n",
+                         runner.progress().scanned_rows, runner.progress().changes,
+                         format_time(block.instant().time_ms()));
+    }
+  }
+}
+
+void require_instants(const CaptureRunner& runner) {
+  if (runner.is_supported()) return;
+  throw Failure(Outcome::kRefused,
+                "The cluster has no instants below feature level 6; finish its upgrade first.");
 }
 
 }  // namespace
@@ -115,20 +75,39 @@ pb::DateSet ask_for_dates(Client& client) {
   return found;
 }
 
-void backup(Client& client, const BackupRequest& request) {
-  const std::string& path = request.path;
+void back_up(const ClientOptions& options, const NewBackupRequest& request) {
   const KeyRange range = request.range();
-  if (path == "-") {
-    write_rows(client, range, print);
-    return;
+  const bool is_to_file = !request.follow && request.path != "-";
+  const auto file = is_to_file ? std::make_unique<DraftFile>(request.path) : nullptr;
+  CaptureRunner runner(options);
+  if (request.follow) {
+    require_instants(runner);
+    return follow_into_folder(runner, request);
   }
-  Output output(path);
-  const uint64_t count =
-      write_rows(client, range, [&](std::string_view bytes) { output.write(bytes); });
-  output.commit();
+  const auto sink = [&](std::string_view bytes) { is_to_file ? file->write(bytes) : print(bytes); };
+  const bool is_plain = request.plain_scan || !runner.is_supported();
+  const std::string summary = is_plain ? write_plain_scan(runner.client(), range, sink)
+                                       : write_instant(runner, range, sink);
+  is_to_file ? file->commit() : flush_output();
   // Not on standard output, which the path may lead to.
-  print_aside(
-      fmt::format("Backed up {} rows, each as it was when read: not a point in time.\n", count));
+  if (is_to_file) print_aside(summary);
+  if (is_plain && !request.plain_scan) {
+    print_aside("The backup is of no one instant, since the cluster is below feature level 6.\n");
+  }
+}
+
+void dump_one_instant(const ClientOptions& options, const KeyRange& range) {
+  std::fstream spool = open_spool();
+  {
+    CaptureRunner runner(options);
+    require_instants(runner);
+    write_instant(runner, range, [&](std::string_view bytes) { spool << bytes; });
+  }
+  CheckedBackup copy(std::move(spool));
+  const WallTime instant = from_unix_ms(copy.instant().time_ms());
+  for (const RowSource next_row = copy.rows(range); const std::optional<Row> row = next_row();) {
+    if (row->expires_at.value_or(WallTime::max()) > instant) print(format_row_with_expiry(*row));
+  }
 }
 
 }  // namespace roamtree::cli

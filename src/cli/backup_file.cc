@@ -1,10 +1,12 @@
 #include "cli/backup_file.h"
 
+#include <absl/strings/str_cat.h>
 #include <xxhash.h>
 
 #include <iostream>
 
-#include "base/check.h"
+#include "backup/capture.h"
+#include "base/serialize.h"
 #include "cli/failure.h"
 #include "client/call.h"
 
@@ -15,12 +17,13 @@ constexpr std::string_view kMagic = "roamtree backup\n";
 constexpr uint32_t kVersionWithoutDates = 1;
 constexpr uint32_t kVersionWithDates = 2;
 constexpr uint32_t kVersionWithRange = 3;
+constexpr uint32_t kVersionOfOneInstant = 4;
 constexpr std::string_view kDatesMark = "dates\n";
 constexpr size_t kIntervalBytes = 2 * sizeof(uint64_t);
 // A block ends with the first row that takes it past this.
 constexpr size_t kBlockBytes = 256 << 10;
 // A damaged length must not be believed.
-constexpr size_t kMaxBlockBytes = 1 << 20;
+constexpr size_t kMaxBlockBytes = 64 << 20;
 
 template <typename Number>
 std::string bytes_of(Number number) {
@@ -29,7 +32,7 @@ std::string bytes_of(Number number) {
   return bytes;
 }
 
-std::string header(uint32_t version) { return std::string(kMagic) + bytes_of(version); }
+std::string preamble(uint32_t version) { return std::string(kMagic) + bytes_of(version); }
 
 // Each checksum seeds the next, so a block that is lost, repeated or out of place is noticed too.
 uint64_t checksum_of(std::string_view bytes, uint64_t previous) {
@@ -41,15 +44,19 @@ uint32_t version_for(const KeyRange& range) {
   return range == KeyRange() ? kVersionWithDates : kVersionWithRange;
 }
 
-bool is_storable(const tree::Row& row) {
-  return is_key(row.key) && row.value.size() <= kMaxValueBytes;
+// A block as it is written. `checksum` is that of the one before, and becomes its own.
+std::string framed(const std::string& block, uint64_t& checksum) {
+  checksum = checksum_of(block, checksum);
+  return absl::StrCat(bytes_of(static_cast<uint32_t>(block.size())), block, bytes_of(checksum));
 }
 
 }  // namespace
 
-BackupWriter::BackupWriter(Sink sink, const KeyRange& range)
-    : sink_(std::move(sink)), checksum_(checksum_of(header(version_for(range)), 0)), rows_(block_) {
-  sink_(header(version_for(range)));
+BackupWriter::BackupWriter(ByteSink sink, const KeyRange& range)
+    : sink_(std::move(sink)),
+      checksum_(checksum_of(preamble(version_for(range)), 0)),
+      rows_(block_) {
+  sink_(preamble(version_for(range)));
   if (version_for(range) != kVersionWithRange) return;
   for (const std::string& bound : {range.low, range.high}) {
     block_ = bound;
@@ -73,11 +80,22 @@ void BackupWriter::finish(const pb::DateSet& used_dates) {
 }
 
 std::string BackupWriter::close_block() {
-  checksum_ = checksum_of(block_, checksum_);
-  std::string bytes = bytes_of(static_cast<uint32_t>(block_.size())) + block_ + bytes_of(checksum_);
+  std::string bytes = framed(block_, checksum_);
   block_.clear();
   rows_.emplace(block_);
   return bytes;
+}
+
+InstantWriter::InstantWriter(ByteSink sink, const pb::BackupHeader& header)
+    : sink_(std::move(sink)), checksum_(checksum_of(preamble(kVersionOfOneInstant), 0)) {
+  sink_(preamble(kVersionOfOneInstant));
+  pb::BackupBlock first;
+  *first.mutable_header() = header;
+  add(first);
+}
+
+void InstantWriter::add(const pb::BackupBlock& block) {
+  sink_(framed(serialize(block), checksum_));
 }
 
 BackupReader::BackupReader(std::istream& input, std::string name, std::ostream* copy)
@@ -88,41 +106,75 @@ BackupReader::BackupReader(std::istream& input, std::string name, std::ostream* 
     throw bad_input("{} is not a backup; if it came from dump, give it to load.", name_);
   }
   version_ = tree::load<uint32_t>(read(sizeof version_).data());
-  if (version_ < kVersionWithoutDates || version_ > kVersionWithRange) {
+  if (version_ < kVersionWithoutDates || version_ > kVersionOfOneInstant) {
     throw bad_input(
         "{} is in backup format {}, and this program reads up to {}; use a newer roamtree.", name_,
-        version_, kVersionWithRange);
+        version_, kVersionOfOneInstant);
   }
-  checksum_ = checksum_of(header(version_), 0);
-  if (version_ != kVersionWithRange) return;
-  for (std::string* bound : {&range_.low, &range_.high}) {
-    read_block();
-    *bound = block_;
+  place_.checksum = checksum_of(preamble(version_), 0);
+  place_.is_plain = version_ < kVersionOfOneInstant;
+  if (version_ == kVersionWithRange) {
+    for (std::string* bound : {header_.mutable_low(), header_.mutable_high()}) {
+      read_block();
+      *bound = block_;
+    }
+  } else if (!place_.is_plain) {
+    read_message();
+    header_ = message_.header();
+    if (header_.number() == 0) refuse("has no header");
   }
 }
 
-std::optional<Row> BackupReader::next() {
-  while (!ended_) {
-    const std::optional<tree::Row> row = rows_.next();
-    if (rows_.malformed() || (row && !is_storable(*row))) refuse("holds a malformed row");
-    if (row) {
-      return Row{std::string(row->key), std::string(row->value), client::expires_at(row->expiry)};
-    }
-    read_block();
-    rows_ = tree::RowReader(block_);
-    ended_ = block_.empty();
-    // Some programs after 0.3.0 wrote dates under the first version.
-    if (ended_ && (version_ >= kVersionWithDates || has_more())) read_used_dates();
+const pb::BackupBlock* BackupReader::next() {
+  if (message_.has_instant()) return nullptr;
+  place_.is_plain ? read_plain_rows() : read_message();
+  if (message_.has_instant()) {
+    instant_ = message_.instant();
+    if (has_more()) refuse("goes on past its end");
+    return nullptr;
   }
-  return std::nullopt;
+  if (!message_.has_patch() && !message_.has_later_patch()) refuse("holds a malformed block");
+  if (!backup::is_well_formed(message_.has_patch() ? message_.patch() : message_.later_patch())) {
+    refuse("holds a malformed row");
+  }
+  return &message_;
+}
+
+std::optional<std::string> BackupReader::read_again(std::istream& input, const Place& place) {
+  std::string block(sizeof(uint32_t), '\0');
+  input.clear();
+  input.seekg(static_cast<std::streamoff>(place.offset));
+  input.read(block.data(), std::ssize(block));
+  block.resize(std::min<size_t>(tree::load<uint32_t>(block.data()), kMaxBlockBytes));
+  input.read(block.data(), std::ssize(block));
+  if (!input || checksum_of(block, place.seed) != place.checksum) return std::nullopt;
+  if (place.is_plain) return block;
+  pb::BackupBlock message;
+  if (!message.ParseFromString(block)) return std::nullopt;
+  return std::move(*message.mutable_patch()->mutable_rows());
 }
 
 void BackupReader::read_block() {
+  place_.offset = offset_;
+  place_.seed = place_.checksum;
   const auto size = tree::load<uint32_t>(read(sizeof(uint32_t)).data());
   if (size > kMaxBlockBytes) refuse("is damaged");
   block_ = read(size);
-  checksum_ = checksum_of(block_, checksum_);
-  if (read(sizeof checksum_) != bytes_of(checksum_)) refuse("is damaged");
+  place_.checksum = checksum_of(block_, place_.seed);
+  if (read(sizeof place_.checksum) != bytes_of(place_.checksum)) refuse("is damaged");
+}
+
+void BackupReader::read_message() {
+  read_block();
+  if (!message_.ParseFromString(block_)) refuse("holds a malformed block");
+}
+
+void BackupReader::read_plain_rows() {
+  read_block();
+  if (!block_.empty()) return message_.mutable_patch()->mutable_rows()->swap(block_);
+  message_.mutable_instant();
+  // Some programs after 0.3.0 wrote dates under the first version.
+  if (version_ >= kVersionWithDates || has_more()) read_used_dates();
 }
 
 void BackupReader::read_used_dates() {
@@ -130,15 +182,16 @@ void BackupReader::read_used_dates() {
     if (read(1)[0] != expected) refuse("goes on past its end");
   }
   read_block();
-  if (block_.size() % kIntervalBytes != 0 || block_.size() > kMaxDateIntervals * kIntervalBytes) {
+  if (block_.size() % kIntervalBytes != 0 ||
+      block_.size() > backup::kMaxDateIntervals * kIntervalBytes) {
     refuse("holds malformed dates");
   }
   for (size_t at = 0; at < block_.size(); at += kIntervalBytes) {
-    pb::DateSet::Interval& interval = *used_dates_.add_intervals();
+    pb::DateSet::Interval& interval =
+        *message_.mutable_instant()->mutable_used_dates()->add_intervals();
     interval.set_first_ms(tree::load<uint64_t>(&block_[at]));
     interval.set_last_ms(tree::load<uint64_t>(&block_[at + sizeof(uint64_t)]));
   }
-  if (has_more()) refuse("goes on past its end");
 }
 
 bool BackupReader::has_more() const { return input_.peek() != std::istream::traits_type::eof(); }

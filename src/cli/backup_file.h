@@ -1,5 +1,8 @@
-// The bytes of a backup: rows in checksummed blocks, a mark at their end, and the dates of the
-// request IDs that had been run (docs/formats/backup.md). Both classes work in bounded memory.
+// The bytes of a backup, which are checksummed blocks (docs/formats/backup.md). A backup of one
+// instant holds a message in each. A *plain scan*, which is all that earlier releases made, holds
+// rows, a mark at their end, and the dates of the request IDs that had been run.
+//
+// All these classes work in bounded memory.
 #pragma once
 
 #include <cstdint>
@@ -9,20 +12,18 @@
 #include <string>
 
 #include "base/keys.h"
-#include "proto/walk.pb.h"
+#include "proto/backup.pb.h"
 #include "roamtree/client.h"
 #include "tree/rows.h"
 
 namespace roamtree::cli {
 
-// The used dates may have at most this many intervals.
-inline constexpr size_t kMaxDateIntervals = 32;
+using ByteSink = std::function<void(std::string_view)>;
 
+// Writes a plain scan.
 class BackupWriter {
  public:
-  using Sink = std::function<void(std::string_view)>;
-
-  explicit BackupWriter(Sink sink, const KeyRange& range = {});
+  explicit BackupWriter(ByteSink sink, const KeyRange& range = {});
 
   void add(const Row& row);
   // Writes the end mark and the dates, without which the output is not a valid backup.
@@ -32,31 +33,56 @@ class BackupWriter {
   // Returns the block as it is written, and begins the next.
   std::string close_block();
 
-  const Sink sink_;
+  const ByteSink sink_;
   uint64_t checksum_;
   std::string block_;
   std::optional<tree::RowWriter> rows_;
 };
 
-// Throws a Failure at anything that a BackupWriter would not have written. Rows come before later
-// blocks are checked, so read to the end once before trusting any.
+// Writes a backup of one instant, which is valid once its instant has been added.
+class InstantWriter {
+ public:
+  InstantWriter(ByteSink sink, const pb::BackupHeader& header);
+
+  void add(const pb::BackupBlock& block);
+
+ private:
+  const ByteSink sink_;
+  uint64_t checksum_;
+};
+
+// Reads either kind, and throws a Failure at anything that would not have been written. Patches
+// come before later blocks are checked, so read to the end once before trusting any.
 class BackupReader {
  public:
+  // Where a block is, and the checksums before it and of it.
+  struct Place {
+    uint64_t offset = 0;
+    uint64_t seed = 0;
+    uint64_t checksum = 0;
+    bool is_plain = false;
+  };
+
   // `name` is what messages call the input. All that is read goes to `copy`, unless that is null.
   BackupReader(std::istream& input, std::string name, std::ostream* copy = nullptr);
   BackupReader(const BackupReader&) = delete;
 
-  // Empty at the end.
-  std::optional<Row> next();
-  // The keys that were backed up.
-  const KeyRange& range() const { return range_; }
-  // At the end, this is a checksum of the whole backup.
-  uint64_t checksum() const { return checksum_; }
-  // Empty until the end, and in a backup from an older cluster or program.
-  const pb::DateSet& used_dates() const { return used_dates_; }
+  // The next patch or later patch, which is well formed and lasts until the next call. Null at the
+  // end.
+  const pb::BackupBlock* next();
+  const Place& place() const { return place_; }
+  // The packed rows of a patch that `next` has given. Nothing if the input has changed there.
+  static std::optional<std::string> read_again(std::istream& input, const Place& place);
+
+  // That of a plain scan has only its bounds.
+  const pb::BackupHeader& header() const { return header_; }
+  // Empty until the end. That of a plain scan has only its dates, if it has any.
+  const pb::BackupInstant& instant() const { return instant_; }
 
  private:
   void read_block();
+  void read_message();
+  void read_plain_rows();
   void read_used_dates();
   bool has_more() const;
   std::string read(size_t size);
@@ -66,13 +92,12 @@ class BackupReader {
   const std::string name_;
   std::ostream* const copy_;
   uint32_t version_ = 0;
-  KeyRange range_;
   uint64_t offset_ = 0;
-  uint64_t checksum_ = 0;
+  Place place_;
   std::string block_;
-  tree::RowReader rows_{""};
-  bool ended_ = false;
-  pb::DateSet used_dates_;
+  pb::BackupBlock message_;
+  pb::BackupHeader header_;
+  pb::BackupInstant instant_;
 };
 
 }  // namespace roamtree::cli

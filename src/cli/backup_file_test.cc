@@ -7,6 +7,7 @@
 
 #include "base/clock.h"
 #include "cli/failure.h"
+#include "client/call.h"
 
 namespace roamtree::cli {
 namespace {
@@ -32,7 +33,12 @@ std::vector<Row> read(const std::string& bytes) {
   std::istringstream input(bytes);
   BackupReader reader(input, "It");
   std::vector<Row> rows;
-  while (std::optional<Row> row = reader.next()) rows.push_back(std::move(*row));
+  while (const pb::BackupBlock* block = reader.next()) {
+    for (tree::RowReader packed(block->patch().rows()); const auto row = packed.next();) {
+      rows.push_back(
+          {std::string(row->key), std::string(row->value), client::expires_at(row->expiry)});
+    }
+  }
   return rows;
 }
 
@@ -62,8 +68,22 @@ TEST(BackupFile, KeepsRowsAndTheirExpiryTimes) {
   }
 }
 
-TEST(BackupFile, NoticesEveryTruncationAndEveryFlippedBit) {
-  const std::string whole = join(pieces_of(kSeats));
+std::string seats_at_one_instant() {
+  std::string bytes;
+  pb::BackupHeader header;
+  header.set_number(1);
+  InstantWriter writer([&](std::string_view more) { bytes += more; }, header);
+  pb::BackupBlock block;
+  tree::RowWriter rows(*block.mutable_patch()->mutable_rows());
+  for (const Row& row : kSeats) rows.add({row.key, row.value, client::expiry_ms(row.expires_at)});
+  writer.add(block);
+  block.mutable_instant()->set_time_ms(1);
+  writer.add(block);
+  return bytes;
+}
+
+void expect_all_damage_to_be_noticed(const std::string& whole) {
+  EXPECT_EQ(read(whole), kSeats);
   for (size_t at = 0; at < whole.size(); at++) {
     EXPECT_THAT(problem_of(whole.substr(0, at)), HasSubstr("cut short"));
     for (int bit = 0; bit < 8; bit++) {
@@ -73,6 +93,11 @@ TEST(BackupFile, NoticesEveryTruncationAndEveryFlippedBit) {
     }
   }
   EXPECT_THAT(problem_of(whole + whole), HasSubstr("past its end"));
+}
+
+TEST(BackupFile, NoticesEveryTruncationAndEveryFlippedBit) {
+  expect_all_damage_to_be_noticed(join(pieces_of(kSeats)));
+  expect_all_damage_to_be_noticed(seats_at_one_instant());
 }
 
 TEST(BackupFile, KeepsUsedDatesAndNoticesEveryCut) {
@@ -85,8 +110,8 @@ TEST(BackupFile, KeepsUsedDatesAndNoticesEveryCut) {
   const std::string whole = join(pieces_of(kSeats, dates));
   std::istringstream input(whole);
   BackupReader reader(input, "It");
-  while (reader.next()) continue;
-  EXPECT_EQ(reader.used_dates().SerializeAsString(), dates.SerializeAsString());
+  while (reader.next() != nullptr) continue;
+  EXPECT_EQ(reader.instant().used_dates().SerializeAsString(), dates.SerializeAsString());
   EXPECT_EQ(read(whole), kSeats);
 
   for (size_t at = 0; at < whole.size(); at++) {
@@ -116,10 +141,10 @@ TEST(BackupFile, ReadsTheFirstVersionWithOrWithoutDates) {
                             bytes_of(XXH3_64bits_withSeed(block.data(), block.size(), seed));
   std::istringstream input(whole);
   BackupReader reader(input, "It");
-  while (reader.next()) continue;
-  ASSERT_EQ(reader.used_dates().intervals_size(), 1);
-  EXPECT_EQ(reader.used_dates().intervals(0).first_ms(), 1000);
-  EXPECT_EQ(reader.used_dates().intervals(0).last_ms(), 1007);
+  while (reader.next() != nullptr) continue;
+  ASSERT_EQ(reader.instant().used_dates().intervals_size(), 1);
+  EXPECT_EQ(reader.instant().used_dates().intervals(0).first_ms(), 1000);
+  EXPECT_EQ(reader.instant().used_dates().intervals(0).last_ms(), 1007);
 
   for (size_t at = older.size() + 1; at < whole.size(); at++) {
     EXPECT_THAT(problem_of(whole.substr(0, at)), HasSubstr("cut short"));
@@ -138,7 +163,7 @@ TEST(BackupFile, NoticesAMissingBlock) {
 
 TEST(BackupFile, SaysWhatElseAFileIs) {
   EXPECT_THAT(problem_of("k\tv\n"), HasSubstr("not a backup"));
-  EXPECT_THAT(problem_of(std::string("roamtree backup\n\4\0\0\0", 20)), HasSubstr("newer"));
+  EXPECT_THAT(problem_of(std::string("roamtree backup\n\5\0\0\0", 20)), HasSubstr("newer"));
   EXPECT_THAT(problem_of(join(pieces_of({{"", "no key"}}))), HasSubstr("malformed"));
 }
 

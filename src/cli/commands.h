@@ -7,9 +7,11 @@
 
 namespace roamtree::cli {
 
-// get, ttl, insert, put, delete, explain; scan, dump, load; backup, restore.
+// get, ttl, insert, put, delete, explain; scan, dump, load; and those of the next.
 void add_record_commands(CLI::App& app, ClusterFlags& cluster);
-// These three also add to explain, so they come after the one above.
+// backup, restore.
+void add_backup_commands(CLI::App& app, ClusterFlags& cluster);
+// These three also add to explain, so they come after those above.
 // atomic, add, touch.
 void add_step_commands(CLI::App& app, ClusterFlags& cluster);
 void add_claim_command(CLI::App& app, ClusterFlags& cluster);

@@ -54,10 +54,14 @@ admin::AdminSettings ClusterFlags::admin_settings() const {
   return settings;
 }
 
+bool ClusterFlags::is_named() const {
+  const char* variable = std::getenv(kClusterVariable);
+  return !addresses_.empty() || (variable != nullptr && *variable != '\0');
+}
+
 std::vector<std::string> ClusterFlags::addresses() const {
   if (!addresses_.empty()) return addresses_;
-  const char* variable = std::getenv(kClusterVariable);
-  if (variable != nullptr && *variable != '\0') return parse_addresses(kClusterVariable, variable);
+  if (is_named()) return parse_addresses(kClusterVariable, std::getenv(kClusterVariable));
   throw bad_input("No cluster is named; give --cluster HOST:PORT,... or set {}.", kClusterVariable);
 }
 

@@ -47,6 +47,7 @@ class ClusterFlags {
   CLI::App& add_command(CLI::App& parent, const char* name, const char* help,
                         std::function<void()> action);
 
+  bool is_named() const;
   // These are for after parsing, and throw a Failure if no cluster is named.
   ClientOptions client_options() const;
   admin::AdminSettings admin_settings() const;

@@ -95,17 +95,6 @@ class Pipeline {
   Stored stored_;
 };
 
-// A file without a name, so that it is gone however the command ends.
-std::fstream open_spool() {
-  std::string path = std::filesystem::temp_directory_path() / "roamtree-load-XXXXXX";
-  const int descriptor = mkstemp(path.data());
-  if (descriptor < 0) throw bad_input("Cannot create {}; set TMPDIR to a writable folder.", path);
-  std::fstream spool(path, std::ios::in | std::ios::out);
-  close(descriptor);
-  unlink(path.c_str());
-  return spool;
-}
-
 std::vector<Row> read_batch(const RowSource& next_row) {
   std::vector<Row> rows;
   for (size_t bytes = 0; bytes < kBatchBytes;) {
@@ -145,6 +134,42 @@ std::vector<Row> read_batch_again(const RowSource& next_row, size_t hash) {
 
 }  // namespace
 
+std::fstream open_spool() {
+  std::string path = std::filesystem::temp_directory_path() / "roamtree-load-XXXXXX";
+  const int descriptor = mkstemp(path.data());
+  if (descriptor < 0) throw bad_input("Cannot create {}; set TMPDIR to a writable folder.", path);
+  std::fstream spool(path, std::ios::in | std::ios::out);
+  close(descriptor);
+  unlink(path.c_str());
+  return spool;
+}
+
+void finish_spool(std::fstream& spool) {
+  if (spool.flush()) return;
+  throw bad_input("Cannot keep a copy of the input; set TMPDIR to a folder with more room.");
+}
+
+Stored store_rows(Client& client, const RowSource& next_row, bool if_absent) {
+  ProgressLine progress;
+  Pipeline pipeline(client, if_absent);
+  const auto next_batch = [&] {
+    try {
+      return read_batch(next_row);
+    } catch (const Failure& failure) {
+      pipeline.finish();
+      if (pipeline.answered() == 0) throw;
+      throw Failure(Outcome::kUnknown, fmt::format("Only the first {} rows were stored: {}",
+                                                   pipeline.answered(), failure.what()));
+    }
+  };
+  for (auto rows = next_batch(); !rows.empty(); rows = next_batch()) {
+    pipeline.send(std::move(rows));
+    progress.show(fmt::format("Stored {} rows", pipeline.answered()));
+  }
+  pipeline.finish();
+  return pipeline.stored();
+}
+
 CheckedFile::CheckedFile(const std::string& path, RowFormat format)
     : name_(path == "-" ? "standard input" : path), format_(std::move(format)) {
   const bool from_stdin = path == "-";
@@ -171,8 +196,8 @@ CheckedFile::CheckedFile(const std::string& path, RowFormat format)
   require_unchanged();
   if (!spooled) {
     file_ = std::move(file);
-  } else if (!file_.flush()) {
-    throw bad_input("Cannot keep a copy of the input; set TMPDIR to a folder with more room.");
+  } else {
+    finish_spool(file_);
   }
 }
 
@@ -194,26 +219,9 @@ CheckedFile::BatchSource CheckedFile::read_again() {
   };
 }
 
-RowSource CheckedFile::rows() {
-  return [this, next_batch = read_again(), batch = std::vector<Row>(), next = size_t{0},
-          left = rows_]() mutable -> std::optional<Row> {
-    if (left == 0) return std::nullopt;
-    if (next == batch.size()) {
-      batch = next_batch();
-      next = 0;
-    }
-    if (batch.empty()) {
-      throw bad_input("{} changed after it was checked; give a file that nothing is writing.",
-                      name_);
-    }
-    left--;
-    return std::move(batch[next++]);
-  };
-}
-
-Stored CheckedFile::store(Client& client, bool if_absent) {
+Stored CheckedFile::store(Client& client) {
   ProgressLine progress;
-  Pipeline pipeline(client, if_absent);
+  Pipeline pipeline(client, /*if_absent=*/false);
   const BatchSource next_batch = read_again();
   for (auto rows = next_batch(); !rows.empty(); rows = next_batch()) {
     pipeline.send(std::move(rows));
@@ -239,7 +247,7 @@ void load(Client& client, const std::string& path) {
       return row;
     };
   });
-  const Stored stored = file.store(client, /*if_absent=*/false);
+  const Stored stored = file.store(client);
   print(fmt::format("Loaded {} rows.\n", stored.rows));
   for (const std::string& doubt : first_reading->doubts()) print_aside(doubt + '\n');
   if (stored.ended_rows == 0) return;

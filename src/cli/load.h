@@ -29,6 +29,14 @@ struct Stored {
   uint64_t kept_keys = 0;
 };
 
+// With `if_absent`, a key that holds something keeps it. `client` must have its own thread.
+Stored store_rows(Client& client, const RowSource& next_row, bool if_absent);
+
+// A file without a name, so that it is gone however the command ends.
+std::fstream open_spool();
+// Throws a Failure unless all that was written to it has fitted.
+void finish_spool(std::fstream& spool);
+
 // A file of rows that has been read to its end, and found sound. A later reading gives no row that
 // differs from the first reading. Only one reading may be under way at a time.
 class CheckedFile {
@@ -37,9 +45,8 @@ class CheckedFile {
   CheckedFile(const std::string& path, RowFormat format);
   CheckedFile(const CheckedFile&) = delete;
 
-  RowSource rows();
-  // With `if_absent`, a key that holds something keeps it. `client` must have its own thread.
-  Stored store(Client& client, bool if_absent);
+  // `client` must have its own thread.
+  Stored store(Client& client);
 
  private:
   // Gives no rows at the end, or if the file has changed.

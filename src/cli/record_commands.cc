@@ -6,7 +6,6 @@
 #include "cli/commands.h"
 #include "cli/load.h"
 #include "cli/records.h"
-#include "cli/restore.h"
 
 namespace roamtree::cli {
 namespace {
@@ -63,7 +62,22 @@ void add_scan_commands(CLI::App& app, ClusterFlags& cluster) {
              "Stop after so many rows");
   // Off by default; see ScanOptions::reverse.
   scanning.add_flag("--reverse", request->reverse, "The same range, greatest key first");
-  add("dump", "Print every row and its expiry time, in the form that load reads", dump);
+  CLI::App& dumping =
+      add("dump", "Print every row and its expiry time, in the form that load reads", dump);
+  // It is off because it first copies the rows to TMPDIR. Turn it on for an export whose books must
+  // balance (journal/backups-of-one-instant.md).
+  const CLI::Option* at_one_instant =
+      dumping.add_flag("--at-one-instant")
+          ->description("As a backup would hold them. It needs room in $TMPDIR");
+  dumping.callback([&cluster, request, at_one_instant] {
+    if (at_one_instant->as<bool>()) {
+      const BackupRequest keys{
+          .from = request->from, .to = request->to, .escaped = request->escaped};
+      return dump_one_instant(cluster.client_options(), keys.range());
+    }
+    Client client(cluster.client_options());
+    dump(client, *request);
+  });
 }
 
 void add_load(CLI::App& app, ClusterFlags& cluster) {
@@ -74,35 +88,6 @@ void add_load(CLI::App& app, ClusterFlags& cluster) {
              "With \\xNN for other bytes, and perhaps <tab>expires=MILLISECONDS since 1970; - is "
              "standard input")
       ->required();
-}
-
-void add_backup_flags(CLI::App& command, BackupRequest& request, const char* file_help) {
-  add_parsed(command, "FILE", "", request.path, parse_path, file_help)->required();
-  add_range_flags(command, request);
-}
-
-void add_backup_commands(CLI::App& app, ClusterFlags& cluster) {
-  const auto backing_up = std::make_shared<BackupRequest>();
-  add_backup_flags(
-      add_client_command(app, cluster, "backup",
-                         "Copy rows and their expiry times to a file; not a point in time",
-                         backing_up, backup),
-      *backing_up, "- is standard output");
-
-  const auto request = std::make_shared<RestoreRequest>();
-  CLI::App& command = add_client_command(
-      app, cluster, "restore", "Check a backup, then store its rows in a range that holds no key",
-      request, restore);
-  add_backup_flags(command, *request, "- is standard input");
-  // restore.h says why these are off by default.
-  CLI::Option* replace =
-      command.add_flag("--replace", request->replace,
-                       "Overwrite and erase the range's keys, to make it exactly the backup's");
-  command
-      .add_flag("--only-absent", request->only_absent,
-                "Keep the range's keys, and add the others, also those erased since the backup")
-      ->excludes(replace);
-  command.add_flag("--dry-run", request->dry_run, "Check the file, and print what would change");
 }
 
 }  // namespace

@@ -1,16 +1,17 @@
 #include "cli/restore.h"
 
 #include <algorithm>
-#include <deque>
-#include <future>
+#include <filesystem>
 #include <memory>
 
-#include "admin/ownership_check.h"
 #include "base/serialize.h"
-#include "cli/backup_file.h"
+#include "cli/backup_folder.h"
+#include "cli/checked_backup.h"
+#include "cli/eraser.h"
 #include "cli/failure.h"
-#include "cli/load.h"
 #include "cli/records.h"
+#include "cli/standby.h"
+#include "cli/stop_request.h"
 #include "cli/terminal.h"
 #include "client/request_dates.h"
 #include "net/system_clock.h"
@@ -18,61 +19,19 @@
 namespace roamtree::cli {
 namespace {
 
-// Enough to fill the homes' batches, and too few to be refused as an overload.
-constexpr size_t kErasesInFlight = 512;
-
-// Erases keys without waiting for each.
-class Eraser {
- public:
-  explicit Eraser(Client& client) : client_(client) {}
-
-  void erase(const std::string& key) {
-    if (in_flight_.size() == kErasesInFlight) await_oldest();
-    const auto promise = std::make_shared<std::promise<Result>>();
-    in_flight_.push_back(promise->get_future());
-    client_.erase(key, {}, [promise](Result result) { promise->set_value(std::move(result)); });
-  }
-
-  // Returns how many keys were erased.
-  uint64_t finish() {
-    while (!in_flight_.empty()) await_oldest();
-    return erased_;
-  }
-
- private:
-  void await_oldest() {
-    const Result result = in_flight_.front().get();
-    in_flight_.pop_front();
-    if (result.outcome == Outcome::kNo) return;
-    if (!result.ok()) throw Failure(result.outcome, result.message);
-    erased_++;
-  }
-
-  Client& client_;
-  std::deque<std::future<Result>> in_flight_;
-  uint64_t erased_ = 0;
-};
-
 class Restore {
  public:
-  Restore(Client& client, const RestoreRequest& request)
+  Restore(Client& client, const RestoreRequest& request, CheckedBackup& backup)
       : client_(client),
         replaces_(request.replace),
-        range_(request.range()),
-        file_(request.path, std::bind_front(&Restore::open, this)) {
-    const KeyRange& saved = backup_->range();
-    if (!saved.overlaps(range_)) {
-      throw bad_input("The backup is only of the keys {}; give a range within that.",
-                      admin::in_words(saved));
-    }
-    range_ = {std::max(range_.low, saved.low), std::string(lower_high(range_.high, saved.high))};
-  }
+        range_(backup.clip(request.range())),
+        backup_(backup) {}
 
   void require_no_keys() {
     const pb::Restores unfinished = ask_for_dates(client_).unfinished();
     const auto is_unfinished_at = [&](std::string_view key) {
       return std::ranges::any_of(unfinished.restores(), [&](const pb::Restore& restore) {
-        return restore.backup() == backup_->checksum() &&
+        return restore.backup() == backup_.id() &&
                Position{key}.within(restore.low(), restore.high());
       });
     };
@@ -121,7 +80,7 @@ class Restore {
     const uint64_t erased = replaces_ ? erase_others() : 0;
     Stored stored;
     try {
-      stored = file_.store(client_, /*if_absent=*/!replaces_);
+      stored = store_rows(client_, backup_.rows(range_), /*if_absent=*/!replaces_);
     } catch (const Failure& failure) {
       if (erased == 0 || failure.exit_code == static_cast<int>(Outcome::kUnknown)) throw;
       throw interrupted(failure.what());
@@ -151,23 +110,12 @@ class Restore {
             fmt::format("The restore stopped part of the way, so run it again: {}", cause)};
   }
 
-  // Gives the backup's rows that are in the range.
-  RowSource open(std::istream& input, const std::string& name, std::ostream* copy) {
-    const auto reader = std::make_shared<BackupReader>(input, name, copy);
-    if (backup_ == nullptr) backup_ = reader;
-    return [this, reader] {
-      std::optional<Row> row = reader->next();
-      while (row && !range_.contains(row->key)) row = reader->next();
-      return row;
-    };
-  }
-
   // Visits, in order, each key of the range that the index or the backup holds. The row of
   // whichever does not hold it is null.
   void compare(const std::function<void(const Row* present, const Row* saved)>& visit) {
     ProgressLine progress;
     uint64_t count = 0;
-    const RowSource next_saved = file_.rows();
+    const RowSource next_saved = backup_.rows(range_);
     std::optional<Row> saved = next_saved();
     for_each_row(client_, {.from = range_.low, .to = range_.high}, [&](const Row& present) {
       for (; saved && saved->key < present.key; saved = next_saved()) visit(nullptr, &*saved);
@@ -181,7 +129,7 @@ class Restore {
 
   Result tell_branches(pb::DateSet dates, bool has_finished) {
     pb::Restore& restore = *dates.mutable_restore();
-    restore.set_backup(backup_->checksum());
+    restore.set_backup(backup_.id());
     restore.set_low(range_.low);
     restore.set_high(range_.high);
     restore.set_finished(has_finished);
@@ -190,7 +138,7 @@ class Restore {
 
   // Returns whether the groups now list this restore, which takes the level kCarefulLoads.
   bool begin() {
-    const pb::DateSet& dates = backup_->used_dates();
+    const pb::DateSet& dates = backup_.instant().used_dates();
     const Result told = tell_branches(dates, /*has_finished=*/false);
     if (is_supported(told)) return true;
     if (!replaces_) {
@@ -230,18 +178,104 @@ class Restore {
 
   Client& client_;
   const bool replaces_;
-  KeyRange range_;
-  // The first reading of the file, which has reached its end.
-  std::shared_ptr<BackupReader> backup_;
-  CheckedFile file_;
+  const KeyRange range_;
+  CheckedBackup& backup_;
 };
+
+bool is_folder(const RestoreRequest& request) {
+  return request.path != "-" && std::filesystem::is_directory(request.path);
+}
+
+std::unique_ptr<CheckedBackup> check_file(const RestoreRequest& request) {
+  if (request.follow) {
+    throw bad_input("{} is not a folder; give one that `backup --follow` writes.", request.path);
+  }
+  auto backup = std::make_unique<CheckedBackup>(std::vector{request.path});
+  if (backup->header().has_since_ms()) {
+    throw bad_input("{} holds only some changes; give its folder, and --at.", request.path);
+  }
+  const uint64_t time_ms = backup->instant().time_ms();
+  if (request.at_ms && (time_ms == 0 || time_ms > *request.at_ms)) {
+    throw bad_input("{} holds no instant up to that time; leave out --at.", request.path);
+  }
+  return backup;
+}
+
+void restore_checked(Client& client, const RestoreRequest& request, CheckedBackup& backup) {
+  Restore job(client, request, backup);
+  if (!request.replace && !request.only_absent) job.require_no_keys();
+  if (request.at_ms || is_folder(request)) {
+    print(fmt::format("The instant is {}.\n", format_time(backup.instant().time_ms())));
+  }
+  if (request.dry_run) return job.print_changes();
+  if (request.replace) end_standby_over(client, backup.clip(request.range()));
+  job.run();
+}
+
+// A folder may have grown since a restore from it was interrupted. That one is then finished.
+uint64_t choose_instant(Client& client, const RestoreRequest& request, const BackupFolder& folder) {
+  if (request.at_ms || request.replace || request.only_absent) return folder.latest(request.at_ms);
+  const uint64_t series = folder.header().series();
+  const pb::Restores unfinished = ask_for_dates(client).unfinished();
+  for (const pb::Restore& restore : unfinished.restores()) {
+    const uint64_t number = restore.backup() - series;
+    if (folder.has(number) && request.range().overlaps({restore.low(), restore.high()})) {
+      return number;
+    }
+  }
+  return folder.latest();
+}
+
+void restore_folder(Client& client, const RestoreRequest& request) {
+  const BackupFolder folder(request.path);
+  std::optional<pb::Standby> standby = find_standby(client, /*must_know=*/request.follow);
+  const bool is_fed_from_it = standby && standby->series() == folder.header().series();
+  if (request.follow) catch_stop_requests();
+  if (!is_fed_from_it || request.replace || request.at_ms) {
+    const auto backup = folder.check(choose_instant(client, request, folder));
+    const KeyRange range = backup->clip(request.range());
+    const bool is_over_standby = standby && range.overlaps({standby->low(), standby->high()});
+    if (is_over_standby ? !request.replace : standby && request.follow) {
+      throw bad_input(
+          "The cluster is a standby; take over first, by a restore of its folder with no flag, or "
+          "give --replace for its keys.");
+    }
+    restore_checked(client, request, *backup);
+    if (!request.follow) return;
+    standby = begin_standby(client, *backup, range);
+  }
+  feed_standby(client, request, standby.value_or(pb::Standby()));
+}
 
 }  // namespace
 
+void check_backup(const RestoreRequest& request) {
+  std::unique_ptr<CheckedBackup> backup;
+  if (is_folder(request)) {
+    const BackupFolder folder(request.path);
+    backup = folder.check(folder.latest(request.at_ms));
+  } else {
+    backup = check_file(request);
+  }
+  uint64_t rows = 0;
+  for (auto reading = backup->read(backup->clip(request.range())); auto row = reading.next();) {
+    if (row->expiry != backup::kErased) rows++;
+  }
+  const uint64_t time_ms = backup->instant().time_ms();
+  print(
+      fmt::format("The backup is sound, and holds {} rows, {}. It was compared with no cluster.\n",
+                  rows, time_ms != 0 ? "as of " + format_time(time_ms) : "of no one instant"));
+}
+
 void restore(Client& client, const RestoreRequest& request) {
-  Restore job(client, request);
-  if (!request.replace && !request.only_absent) job.require_no_keys();
-  request.dry_run ? job.print_changes() : job.run();
+  if (request.dry_run) {
+    if (const Result ping = client.ping(); ping.outcome == Outcome::kRefused) {
+      check_backup(request);
+      throw Failure(ping.outcome, ping.message);
+    }
+  }
+  if (is_folder(request)) return restore_folder(client, request);
+  restore_checked(client, request, *check_file(request));
 }
 
 }  // namespace roamtree::cli

@@ -1,6 +1,6 @@
-// The restore command (docs/formats/backup.md). It works in four steps:
+// The restore command (docs/backups.md). It works in four steps:
 //
-//  1. It reads the whole file, and stops if that is unsound.
+//  1. It reads the whole file, or all those of an instant in a folder, and stops if any is unsound.
 //  2. It scans the range. It stops at any row that an unfinished restore of this backup did not
 //     leave, unless it is told to replace the range.
 //  3. It tells every branch that it has begun, and bars the backup's request IDs there.
@@ -9,6 +9,8 @@
 // Without `replace` a row is stored only if its key is absent at that instant, so a write that is
 // made after step 2 is never overwritten. With `replace`, step 4 first erases the keys that no row
 // of the backup will overwrite.
+//
+// A cluster that is a standby of the folder is given only what has changed (standby.h).
 #pragma once
 
 #include "cli/backup.h"
@@ -24,9 +26,13 @@ struct RestoreRequest : BackupRequest {
   bool only_absent = false;
   // It is off because it stores nothing. Turn it on to test a backup, or before using `replace`.
   bool dry_run = false;
+  // The latest instant up to this time is wanted.
+  std::optional<uint64_t> at_ms;
 };
 
 // `client` must have its own thread.
 void restore(Client& client, const RestoreRequest& request);
+// A dry run with no cluster.
+void check_backup(const RestoreRequest& request);
 
 }  // namespace roamtree::cli

@@ -327,7 +327,8 @@ class BarDatesCall final : public BulkWriteCall {
 
 class UsedDatesCall final : public ResultCall {
  public:
-  using ResultCall::ResultCall;
+  UsedDatesCall(KeyRange range, Client::Callback done)
+      : ResultCall(std::move(done)), cursor_(std::move(range.low)), high_(std::move(range.high)) {}
 
   std::string input_error() const override { return ""; }
   bool is_bulk() const override { return true; }
@@ -340,13 +341,14 @@ class UsedDatesCall final : public ResultCall {
   Next take(pb::Reply& reply) override {
     dates_.MergeFrom(reply.used_dates());
     cursor_ = reply.value();
-    if (!cursor_.empty()) return Next::kRequest;
+    if (!cursor_.empty() && is_below(cursor_, high_)) return Next::kRequest;
     result_.value = serialize(dates_);
     return Next::kFinish;
   }
 
  private:
   std::string cursor_;
+  const std::string high_;
   pb::DateSet dates_;
 };
 
@@ -474,8 +476,8 @@ std::unique_ptr<Call> inspect_call(std::string from,
   return std::make_unique<InspectCall>(std::move(from), std::move(done));
 }
 
-std::unique_ptr<Call> used_dates_call(Client::Callback done) {
-  return std::make_unique<UsedDatesCall>(std::move(done));
+std::unique_ptr<Call> used_dates_call(KeyRange range, Client::Callback done) {
+  return std::make_unique<UsedDatesCall>(std::move(range), std::move(done));
 }
 
 std::unique_ptr<Call> bar_dates_call(std::string dates, Client::Callback done) {

@@ -89,7 +89,7 @@ std::unique_ptr<Call> explain_call(std::string key, const net::Transport& transp
 std::unique_ptr<Call> inspect_call(std::string from,
                                    std::function<void(Result, pb::Inspection)> done);
 // These two visit every branch in turn, and are described in request_dates.h.
-std::unique_ptr<Call> used_dates_call(Client::Callback done);
+std::unique_ptr<Call> used_dates_call(KeyRange range, Client::Callback done);
 std::unique_ptr<Call> bar_dates_call(std::string dates, Client::Callback done);
 
 // These two convert between expiry times as callers see them, and as rows and messages hold them.

@@ -165,11 +165,15 @@ ClientCounters Client::counters() const {
 }
 
 Result RequestDates::find_used(Client& client) {
-  return client.impl_->await(&Engine::find_used_dates);
+  return client.impl_->await(&Engine::find_used_dates, KeyRange());
 }
 
 void RequestDates::load_absent(Client& client, std::vector<Row> rows, Client::Callback done) {
   client.impl_->post(std::move(done), &Engine::load_absent, std::move(rows));
+}
+
+Result RequestDates::on_engine(Client& client, EngineCall call) {
+  return client.impl_->await(std::move(call));
 }
 
 Result RequestDates::bar(Client& client, std::string dates) {

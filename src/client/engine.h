@@ -151,8 +151,11 @@ class Engine final : public Process, private walk::Caller {
                std::function<void(Result, pb::Inspection)> done);
   // For backups (request_dates.h).
   void load_absent(std::vector<Row> rows, Callback done);
-  void find_used_dates(Callback done);
+  void find_used_dates(KeyRange range, Callback done);
   void bar_dates(std::string dates, Callback done);
+  void change_standby(pb::StandbyChange change, Callback done) {
+    mark_taker_.change_standby(std::move(change), settings_.options.timeout, std::move(done));
+  }
   void take_mark(Duration timeout, MarkTaker::Callback done) {
     mark_taker_.take(timeout, std::move(done));
   }

@@ -96,7 +96,9 @@ void Engine::inspect(std::string from, ReadOptions options,
   start(inspect_call(std::move(from), std::move(done)), options.timeout);
 }
 
-void Engine::find_used_dates(Callback done) { start(used_dates_call(std::move(done)), {}); }
+void Engine::find_used_dates(KeyRange range, Callback done) {
+  start(used_dates_call(std::move(range), std::move(done)), {});
+}
 
 void Engine::bar_dates(std::string dates, Callback done) {
   start(bar_dates_call(std::move(dates), std::move(done)), {});

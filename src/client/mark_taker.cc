@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/serialize.h"
+
 namespace roamtree::client {
 namespace {
 
@@ -15,7 +17,32 @@ constexpr Duration kPollInterval = 50ms;
 }  // namespace
 
 void MarkTaker::take(Duration timeout, Callback done) {
-  calls_[random_.nonzero()] = {.deadline = clock_.now() + timeout, .done = std::move(done)};
+  Call& call = calls_[random_.nonzero()] = {.deadline = clock_.now() + timeout};
+  call.take = [done](const pb::MarkRecord& record, pb::MarkQuery& query) {
+    if (!query.has_wanted_after()) query.set_wanted_after(record.last_begun());
+    if (record.last_counted() <= query.wanted_after()) return false;
+    done({.number = record.last_counted(), .time_ms = record.time_ms()});
+    return true;
+  };
+  call.fail = [done = std::move(done)](std::string problem) {
+    done({.problem = std::move(problem)});
+  };
+}
+
+void MarkTaker::change_standby(pb::StandbyChange change, Duration timeout, Client::Callback done) {
+  Call& call = calls_[random_.nonzero()] = {.deadline = clock_.now() + timeout};
+  const bool changes = serialize(change.from()) != serialize(change.to());
+  if (changes) *call.query.mutable_standby_change() = std::move(change);
+  call.take = [done, changes](const pb::MarkRecord& record, const pb::MarkQuery& query) {
+    const std::string found = serialize(record.standby());
+    if (changes && found == serialize(query.standby_change().from())) return false;
+    done({.outcome = Outcome::kDone, .value = found.empty() ? std::nullopt : std::optional(found)});
+    return true;
+  };
+  call.fail = [done = std::move(done), changes](std::string problem) {
+    done({.outcome = changes ? Outcome::kUnknown : Outcome::kRefused,
+          .message = std::move(problem)});
+  };
 }
 
 void MarkTaker::receive(PeerId from, const pb::MarkAnswer& answer) {
@@ -25,16 +52,9 @@ void MarkTaker::receive(PeerId from, const pb::MarkAnswer& answer) {
   Call& call = found->second;
   call.is_unanswered = false;
   call.lagging_groups.assign(answer.lagging_groups().begin(), answer.lagging_groups().end());
-  const pb::MarkRecord& record = answer.record();
-  if (!call.wanted_after) {
-    call.wanted_after = record.last_begun();
-    call.send_at = clock_.now();
-  } else if (record.last_counted() <= *call.wanted_after) {
-    call.send_at = std::min(call.send_at, clock_.now() + kPollInterval);
-  } else {
-    calls_.extract(found).mapped().done(
-        {.number = record.last_counted(), .time_ms = record.time_ms()});
-  }
+  const bool is_first = !call.query.has_wanted_after() && !call.query.has_standby_change();
+  call.send_at = std::min(call.send_at, clock_.now() + (is_first ? 0s : kPollInterval));
+  if (call.take(answer.record(), call.query)) calls_.erase(found);
 }
 
 Instant MarkTaker::turn() {
@@ -44,7 +64,7 @@ Instant MarkTaker::turn() {
   for (auto& [nonce, call] : calls_) {
     if (now >= call.deadline) {
       const auto late = calls_.extract(nonce);
-      late.mapped().done({.problem = problem_of(late.mapped())});
+      late.mapped().fail(problem_of(late.mapped()));
       // The callback may have started any call, which then needs a turn.
       return now;
     }
@@ -60,11 +80,10 @@ Instant MarkTaker::turn() {
 void MarkTaker::send(uint64_t nonce, Call& call) {
   // An older server would close the link.
   if (FeatureLevel{directory_.get().feature_level()} < kMarks) return;
+  call.query.set_nonce(nonce);
   const bool asks_all = std::exchange(call.is_unanswered, true) || home_ == kNobody;
   for (const PeerId server : asks_all ? directory_.members_of(kTopGroup) : std::vector{home_}) {
-    pb::MarkQuery& query = *transport_.to(server).add_control()->mutable_mark_query();
-    query.set_nonce(nonce);
-    if (call.wanted_after) query.set_wanted_after(*call.wanted_after);
+    *transport_.to(server).add_control()->mutable_mark_query() = call.query;
   }
 }
 

@@ -3,6 +3,8 @@
 //
 // A call first learns the number of the last mark that has begun, and then asks until a later one
 // counts. So calls that overlap share a mark, whichever clients make them.
+//
+// That home also keeps the record of a standby (cli/standby.h), which is asked for in the same way.
 #pragma once
 
 #include <functional>
@@ -13,6 +15,7 @@
 
 #include "base/random.h"
 #include "net/transport.h"
+#include "roamtree/client.h"
 #include "routing/directory.h"
 
 namespace roamtree::client {
@@ -35,6 +38,9 @@ class MarkTaker {
 
   // Gives a mark that counts, and whose instant is after this call.
   void take(Duration timeout, Callback done);
+  // Makes the change, unless it is empty or does not apply. The result's value is then the bytes of
+  // the cluster's pb::Standby, if it is one.
+  void change_standby(pb::StandbyChange change, Duration timeout, Client::Callback done);
 
   void receive(PeerId from, const pb::MarkAnswer& answer);
   Instant turn();
@@ -42,11 +48,12 @@ class MarkTaker {
  private:
   struct Call {
     Instant deadline;
-    Callback done;
+    pb::MarkQuery query;
+    // Returns whether the call has ended. It may change the query.
+    std::function<bool(const pb::MarkRecord&, pb::MarkQuery&)> take;
+    std::function<void(std::string problem)> fail;
     Instant send_at{};
     bool is_unanswered = false;
-    // Known from the first answer.
-    std::optional<uint64_t> wanted_after;
     std::vector<uint32_t> lagging_groups;
   };
 

@@ -11,6 +11,10 @@
 
 namespace roamtree {
 
+namespace client {
+class Engine;
+}  // namespace client
+
 struct RequestDates {
   // The result's value holds the date of every ID that had been run when the call began. Its
   // intervals are in no order, and may overlap.
@@ -20,6 +24,9 @@ struct RequestDates {
   // The load of a restore, which leaves present keys alone. The result's value is a decimal count
   // of those that hold other values. It is refused below kCarefulLoads.
   static void load_absent(Client& client, std::vector<Row> rows, Client::Callback done);
+  // Begins any other call of the client's engine, on that one's thread, and waits for its result.
+  using EngineCall = std::function<void(client::Engine&, Client::Callback done)>;
+  static Result on_engine(Client& client, EngineCall call);
 };
 
 }  // namespace roamtree

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probes.h"
+#include "base/serialize.h"
 
 namespace roamtree::group {
 
@@ -28,9 +29,18 @@ void Marks::apply(const pb::MarkStep& step, const Circumstances& circumstances) 
       // A group that was added meanwhile was never armed, and may have been given keys.
       if (circumstances.is_settled && circumstances.last_group == state_.last_group()) count(step);
       return;
+    case pb::MarkStep::CHANGE_STANDBY:
+      if (applies(step.standby_change())) {
+        *state_.mutable_record()->mutable_standby() = step.standby_change().to();
+      }
+      return;
     default:
       return pass(step.mark(), /*may_cut=*/false);
   }
+}
+
+bool Marks::applies(const pb::StandbyChange& change) const {
+  return serialize(change.from()) == serialize(record().standby());
 }
 
 void Marks::pass(uint64_t mark, bool may_cut) {

@@ -34,6 +34,7 @@ class Marks {
     uint32_t last_group = 0;
   };
   void apply(const pb::MarkStep& step, const Circumstances& circumstances);
+  bool applies(const pb::StandbyChange& change) const;
   // Passes a mark unless that has been done. It is void here unless the group is armed for it, and
   // `may_cut` is true.
   void pass(uint64_t mark, bool may_cut);

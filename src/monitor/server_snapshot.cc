@@ -53,6 +53,7 @@ ServerSnapshot ServerSnapshot::of(server::Server& server, PeerId self) {
   if (replica::Replica* top = host.find(kTopGroup)) {
     const pb::ReplicaReport report = control::describe(*top);
     snapshot.last_instant_age = admin::age_of(report.last_instant_ms(), report).value_or(0ms);
+    snapshot.standby_lag = admin::age_of(report.standby_instant_ms(), report).value_or(0ms);
   }
   return snapshot;
 }

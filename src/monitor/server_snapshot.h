@@ -52,6 +52,8 @@ struct ServerSnapshot {
   size_t quarantined = 0;
   // Zero unless this server leads group 0, and a mark has been made.
   std::chrono::milliseconds last_instant_age{};
+  // Likewise, if the cluster is a standby.
+  std::chrono::milliseconds standby_lag{};
 };
 
 }  // namespace roamtree::monitor

@@ -27,8 +27,11 @@ constexpr std::array kWork = {
     Work{"the decision", 2, Flaw::kDecisionDoesNotAsk},
     Work{"the resolution", 3, Flaw::kResolutionDoesNotAsk},
     Work{"the seal"},
-    Work{"the adoption", 5, Flaw::kAdoptionDoesNotAsk},
+    Work{"the adoption", 5},
 };
+// These two never ask. The adoption must only not be in a cut that lacks the seal.
+constexpr size_t kSeal = 5;
+constexpr size_t kAdoption = 6;
 
 enum class Stage : uint8_t { kUnsent, kArrived, kHeardNo, kLogged };
 // The latest of a group's entries about the mark.
@@ -52,6 +55,8 @@ struct State {
   bool has_flipped = false;
   bool has_successor = false;
   bool has_entry_outside = false;
+  // What the source had logged when it sealed the slice.
+  Log sealed_after = Log::kNothing;
   bool is_torn = false;
   bool counts = false;
 };
@@ -128,14 +133,17 @@ class Steps {
     if (follows != kNoWork && state_.work[follows].stage != Stage::kLogged) return;
     for (uint8_t group = 0; group < state_.group_count; group++) {
       take({kWork[work].name, "arrives", group}, [&](State& next) {
-        next.work[work] = {Stage::kArrived, group, state_.has_entry_outside};
+        next.work[work] = {
+            Stage::kArrived, group,
+            work < kSeal ? state_.has_entry_outside : state_.sealed_after == Log::kMarked};
       });
     }
   }
 
   void ask(size_t work) const {
     const auto [stage, group, must_be_outside] = state_.work[work];
-    if (stage != Stage::kArrived || !state_.groups[group].home_knows_it_is_armed) return;
+    if (work >= kSeal || stage != Stage::kArrived || !state_.groups[group].home_knows_it_is_armed)
+      return;
     if (!state_.has_flipped || flaw_ == Flaw::kSilenceMeansNo ||
         (flaw_ == Flaw::kSuccessorSaysNo && state_.has_successor) ||
         (flaw_ == Flaw::kUsesAnEarlierAnswer && state_.groups[group].has_heard_no)) {
@@ -149,14 +157,23 @@ class Steps {
   void propose(size_t work) const {
     const State::Progress progress = state_.work[work];
     const State::Group& group = state_.groups[progress.group];
-    const bool must_ask =
-        group.home_knows_it_is_armed && (flaw_ == Flaw::kNone || flaw_ != kWork[work].exempt_by);
+    const bool must_ask = work < kSeal && group.home_knows_it_is_armed &&
+                          (flaw_ == Flaw::kNone || flaw_ != kWork[work].exempt_by);
     if (progress.stage != Stage::kHeardNo && (progress.stage != Stage::kArrived || must_ask))
       return;
-    const bool is_outside = group.log == Log::kMarked;
+    State::Group after = group;
+    if (work == kAdoption && state_.sealed_after >= Log::kMarked && group.log < Log::kMarked &&
+        flaw_ != Flaw::kSliceCarriesNoMark) {
+      // A group that was added labels its changes as after the mark, though it has no cut.
+      const bool is_void = group.log == Log::kNothing && progress.group < kFirstGroups;
+      after = {.log = is_void ? Log::kVoid : Log::kMarked};
+    }
+    const bool is_outside = after.log == Log::kMarked;
     take({kWork[work].name, is_outside ? "is logged after the mark" : "is logged", progress.group},
          [&](State& next) {
            next.work[work] = {.stage = Stage::kLogged};
+           next.groups[progress.group] = after;
+           if (work == kSeal) next.sealed_after = after.log;
            next.has_entry_outside |= is_outside;
            next.is_torn |= progress.must_be_outside && !is_outside;
          });

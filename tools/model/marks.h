@@ -1,4 +1,4 @@
-// A model of marks, which cut the logs of all groups at one instant (journal/marks.md).
+// A model of marks, which cut the logs of all groups at one instant (src/home/marks).
 //
 // There are two groups, and a third may be added at any time. The work is two plain writes, a batch
 // across groups and a move. An entry counts as acknowledged as soon as it is proposed, which gives
@@ -17,7 +17,7 @@ enum class Flaw {
   kNewHomeIsNotArmed,
   kSuccessorSaysNo,
   kSilenceMeansNo,
-  kAdoptionDoesNotAsk,
+  kSliceCarriesNoMark,
   kDecisionDoesNotAsk,
   kResolutionDoesNotAsk,
   kCountsDespiteANewGroup,

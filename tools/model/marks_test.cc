@@ -15,7 +15,7 @@ TEST(Marks, ACutHoldsWhateverItsEntriesFollowed) {
 TEST(Marks, EveryRuleIsNeeded) {
   for (const Flaw flaw :
        {Flaw::kFlipsBeforeAllAreArmed, Flaw::kUsesAnEarlierAnswer, Flaw::kNewHomeIsNotArmed,
-        Flaw::kSuccessorSaysNo, Flaw::kSilenceMeansNo, Flaw::kAdoptionDoesNotAsk,
+        Flaw::kSuccessorSaysNo, Flaw::kSilenceMeansNo, Flaw::kSliceCarriesNoMark,
         Flaw::kDecisionDoesNotAsk, Flaw::kResolutionDoesNotAsk, Flaw::kCountsDespiteANewGroup}) {
     EXPECT_NE(search(flaw).counterexample, "") << "flaw " << static_cast<int>(flaw);
   }

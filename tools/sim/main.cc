@@ -96,6 +96,10 @@ void add_flags(CLI::App& app, Options& options) {
       {"drop-subscriptions-in-move", Bug::kDropSubscriptionsInMove},
       {"skip-lost-changes", Bug::kSkipLostChanges},
       {"complete-marks-past-pins", Bug::kCompleteMarksPastPins},
+      {"log-mark-late", Bug::kLogMarkLate},
+      {"decide-without-asking", Bug::kDecideWithoutAsking},
+      {"split-batch-at-mark", Bug::kSplitBatchAtMark},
+      {"mark-before-scan-ends", Bug::kMarkBeforeScanEnds},
       {"count-ttl-from-group-time", Bug::kCountTtlFromGroupTime}};
   app.add_option_function<std::string>(
          "--plant", [bugs](const std::string& name) { planted_bug = bugs.at(name); },

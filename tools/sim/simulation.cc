@@ -12,6 +12,7 @@
 #include "check/history_file.h"
 #include "sim/failure_domain_check.h"
 #include "sim/nemesis.h"
+#include "sim/simulated_backup.h"
 #include "sim/small_bounds.h"
 #include "sim/staggered_restore.h"
 #include "sim/watchers.h"
@@ -66,6 +67,7 @@ class Simulation {
         cluster_(model_.cluster),
         workload_(cluster_, model_.workload),
         watchers_(cluster_, workload_.keys(), seed),
+        backup_(cluster_, seed),
         simulated_operator_(cluster_),
         nemesis_(model_, cluster_, workload_, simulated_operator_) {}
 
@@ -93,7 +95,9 @@ class Simulation {
     }
     // A watcher sees what a broken promise of any other kind leaves, so that is named first.
     if (const std::string wrong = watchers_.check(); !wrong.empty()) {
-      failure = cluster_.check_history().empty() ? wrong + failure : failure + wrong;
+      failure = cluster_.check_history().empty() && !failure.starts_with("backup:")
+                    ? wrong + failure
+                    : failure + wrong;
     }
     if (!options_.history_file.empty()) {
       std::ofstream file(options_.history_file);
@@ -166,6 +170,7 @@ class Simulation {
     for (const client::EngineSettings& client : model_.clients) cluster_.add_client(client);
     workload_.start();
     watchers_.start();
+    backup_.start(workload_.keys());
     nemesis_.start();
     cluster_.wait(model_.length);
     nemesis_.stop();
@@ -335,7 +340,8 @@ class Simulation {
 
   std::string check_promises() {
     checked_ = true;
-    return cluster_.check_history();
+    const std::string wrong = cluster_.check_history();
+    return wrong.empty() ? backup_.check() : wrong;
   }
 
   // A last jump passes every time that a group has had, and every date that it has barred.
@@ -397,6 +403,7 @@ class Simulation {
   }
 
   std::string write_everything() {
+    if (std::string failure = backup_.finish(kRecoveryLimit); !failure.empty()) return failure;
     // Ending a clock fault may skip the time ahead by longer than request IDs are kept. A write
     // that is dated before that skip and then loses an attempt rightly stays unknown.
     if (const Duration left = cluster_.skip_is_known_at() - cluster_.now(); left > 0s) {
@@ -484,6 +491,7 @@ class Simulation {
   Cluster cluster_;
   Workload workload_;
   Watchers watchers_;
+  SimulatedBackup backup_;
   SimulatedOperator simulated_operator_;
   Nemesis nemesis_;
   bool checked_ = false;

@@ -22,6 +22,8 @@ constexpr Duration kMostPatience = 800ms;
 // A stage is given up after this many times the patience. That spans an election.
 constexpr int kPatiencesPerStage = 5;
 constexpr int kSendingsPerPatience = 2;
+// It has four keys.
+constexpr size_t kMostStandbyChangeBytes = 5 * kMaxKeyBytes;
 // Any more are dropped, and their clients ask again.
 const Bound kMostQueries{"queries about marks", 4096, /*least=*/1};
 
@@ -39,6 +41,19 @@ void MarkCoordinator::receive(PeerId client, const pb::MarkQuery& query) {
   queries_.push_back({client, query.nonce(), leadership_.take_read_ticket()});
   const uint64_t latest = mark_ ? mark_->number : record().last_counted();
   is_wanted_ |= query.has_wanted_after() && query.wanted_after() >= latest;
+  if (query.has_standby_change()) change_standby(query.standby_change());
+}
+
+void MarkCoordinator::change_standby(const pb::StandbyChange& change) {
+  if (!leadership_.has_applied(standby_changed_at_) ||
+      !leadership_.group().marks().applies(change) ||
+      change.ByteSizeLong() > kMostStandbyChangeBytes) {
+    return;
+  }
+  pb::Command command;
+  command.mutable_mark()->set_kind(pb::MarkStep::CHANGE_STANDBY);
+  *command.mutable_mark()->mutable_standby_change() = change;
+  standby_changed_at_ = leadership_.propose(command).value_or(standby_changed_at_);
 }
 
 void MarkCoordinator::receive(const ReturnPath& path, const pb::MarkMessage& message) {
@@ -84,7 +99,7 @@ Instant MarkCoordinator::turn(Instant now) {
 
 void MarkCoordinator::answer_queries() {
   for (; !queries_.empty() && queries_.front().ticket <= leadership_.confirmed_reads() &&
-         leadership_.has_applied_earlier_terms();
+         leadership_.has_applied_earlier_terms() && leadership_.has_applied(standby_changed_at_);
        queries_.pop_front()) {
     pb::MarkAnswer& answer =
         *transport_.to(queries_.front().client).add_control()->mutable_mark_answer();

@@ -77,6 +77,7 @@ class MarkCoordinator {
   const pb::MarkRecord& record() const { return leadership_.group().marks().record(); }
   pb::MarkMessage::Answer::Verdict verdict_on(uint64_t mark) const;
   void hear(Mark& mark, GroupId group, const pb::MarkStanding& standing);
+  void change_standby(const pb::StandbyChange& change);
   void answer_queries();
   void begin(Instant now);
   // Returns false if the mark must wait, or is over.
@@ -93,6 +94,7 @@ class MarkCoordinator {
 
   // They wait until a majority has confirmed that this is still the home.
   std::deque<Query> queries_;
+  replica::LogIndex standby_changed_at_{};
   bool is_wanted_ = false;
   Instant next_at_{};
   std::optional<Mark> mark_;

@@ -1,0 +1,1 @@
+roamtree_layer(backup USES roamtree_client roamtree_group)

@@ -1,0 +1,141 @@
+#include "backup/capture.h"
+
+#include <functional>
+#include <utility>
+
+#include "base/bound.h"
+#include "base/probes.h"
+
+namespace roamtree::backup {
+namespace {
+
+// Longer runs of patches hold a hot key less often, and a restore has fewer to merge.
+const Bound kRunBytes{"bytes in a run of a backup's changes", 32 << 20, /*least=*/1};
+constexpr size_t kMostHeldBytes = size_t{512} << 20;
+// The cluster rests between two marks for less than this.
+constexpr Duration kWaitForAMark = 4s;
+constexpr Duration kReadingInterval = 100ms;
+// Each query visits its branches in turn.
+constexpr size_t kMostDateQueries = 64;
+
+// Divides the range into parts with about as many known routes each.
+KeyRanges divide(const KeyRange& range, const routing::Routes& routes) {
+  const size_t stride = 1 + routes.all().size() / kMostDateQueries;
+  KeyRanges parts = {range};
+  size_t count = 0;
+  for (const auto& [low, route] : routes.all()) {
+    if (low <= range.low || !range.contains(low) || ++count % stride != 0) continue;
+    parts.back().high = low;
+    parts.push_back({low, range.high});
+  }
+  return parts;
+}
+
+}  // namespace
+
+Capture::Capture(client::Engine& engine, client::StreamPlace from, std::optional<Duration> period)
+    : engine_(engine),
+      period_(period),
+      reader_(engine, std::move(from),
+              {.with_rows = true, .with_retimes = true, .interval = kReadingInterval}, *this) {}
+
+void Capture::began(const KeyRanges& keys, uint64_t /*last_mark*/, std::string_view packed_rows) {
+  pb::Patch patch;
+  for (const KeyRange& range : keys) *patch.add_cleared() = routing::make_route(range, {});
+  patch.mutable_rows()->assign(packed_rows);
+  store(std::move(patch));
+  tree::PackedRowReader rows(packed_rows);
+  for (tree::PackedRowReader::Packed row; rows.next(row);) progress_.scanned_rows++;
+}
+
+void Capture::changed(std::span<const walk::Change> changes) {
+  for (const walk::Change& change : changes) changes_.add(change);
+  progress_.changes += changes.size();
+  if (changes_.bytes() > kMostHeldBytes) attempt_.reset();
+  if (!kRunBytes.is_reached_by(changes_.bytes() - held_bytes_)) return;
+  if (attempt_ == nullptr) {
+    store_changes(kEveryLabel);
+  } else if (attempt_->mark.number != 0) {
+    store_changes(attempt_->mark.number);
+  }
+}
+
+// The keys' old changes must be applied before their new rows.
+void Capture::fell_behind(const KeyRanges& /*keys*/) {
+  progress_.setbacks++;
+  attempt_.reset();
+  store_changes(kEveryLabel);
+}
+
+void Capture::progressed() {
+  if (attempt_ == nullptr) {
+    const bool has_rows = !is_scanning() || planted(Bug::kMarkBeforeScanEnds);
+    if (has_rows && engine_.timers().now() >= next_attempt_at_) take_mark();
+  } else if (attempt_->mark.number != 0 && attempt_->awaited_dates == 0 &&
+             reader_.complete_mark() >= attempt_->mark.number) {
+    reach_instant();
+  }
+}
+
+void Capture::take_mark() {
+  attempt_ = std::make_shared<Attempt>();
+  progress_.attempts++;
+  next_attempt_at_ = engine_.timers().now() + period_.value_or(0s);
+  const auto done = [this, attempt = std::weak_ptr(attempt_)](const client::TakenMark& mark) {
+    if (attempt.expired()) return;
+    if (mark.number == 0) {
+      attempt_.reset();
+      return failed(
+          {.outcome = Outcome::kRefused, .message = "No instant could be taken: " + mark.problem});
+    }
+    attempt_->mark = mark;
+    find_used_dates();
+  };
+  engine_.take_mark(engine_.settings().options.timeout + kWaitForAMark, done);
+}
+
+// After the mark, so that they cover every write in it.
+void Capture::find_used_dates() {
+  const auto done = [this, attempt = std::weak_ptr(attempt_)](const Result& result) {
+    if (attempt.expired()) return;
+    pb::DateSet dates;
+    if (!result.ok() || !dates.ParseFromString(result.value.value_or(""))) {
+      attempt_.reset();
+      return failed(result);
+    }
+    attempt_->used_dates.add(group::DateSet(dates, kMaxDateIntervals), kMaxDateIntervals);
+    attempt_->awaited_dates--;
+    progressed();
+  };
+  for (const KeyRange& part : divide(reader_.place().range(), engine_.routes())) {
+    attempt_->awaited_dates++;
+    engine_.find_used_dates(part, done);
+  }
+}
+
+void Capture::reach_instant() {
+  RT_REACHED("backup: an instant was reached");
+  const std::shared_ptr<Attempt> attempt = std::move(attempt_);
+  store_changes(attempt->mark.number);
+  pb::BackupInstant instant;
+  instant.set_time_ms(attempt->mark.time_ms);
+  attempt->used_dates.save(*instant.mutable_used_dates());
+  std::vector<pb::Patch> later;
+  if (period_) {
+    instant.set_token(reader_.token());
+    changes_.take(kEveryLabel, [&](pb::Patch patch) { later.push_back(std::move(patch)); });
+    held_bytes_ = 0;
+  } else {
+    next_attempt_at_ = kNever;
+  }
+  for (const pb::Patch& patch : later) *blocks_.emplace_back().mutable_later_patch() = patch;
+  *blocks_.emplace_back().mutable_instant() = std::move(instant);
+  for (pb::Patch& patch : later) store(std::move(patch));
+}
+
+void Capture::store_changes(uint64_t mark) {
+  changes_.take(mark, std::bind_front(&Capture::store, this));
+  held_bytes_ = changes_.bytes();
+}
+
+}  // namespace roamtree::backup

@@ -1,0 +1,207 @@
+#include "cli/backup_follower.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <future>
+#include <memory>
+
+#include "admin/ownership_check.h"
+#include "cli/backup_folder.h"
+#include "cli/draft_file.h"
+#include "cli/failure.h"
+#include "cli/stop_request.h"
+#include "store/file.h"
+
+namespace roamtree::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+// With an election and a second try, the last instant is then still under 10 s old.
+constexpr Duration kPeriod = 2s;
+// An instant gets a whole file once the changes since the last outweigh that one, and this too. Or
+// once they are so many, which bounds the memory of a restore.
+constexpr uint64_t kLeastBytesToMerge = 64 << 20;
+constexpr uint64_t kMostFilesToMerge = 20'000;
+constexpr uint64_t kInstantsBetweenRemovals = 300;
+
+// One file of the folder, while it is being written.
+class InstantFile {
+ public:
+  InstantFile(const fs::path& folder, const pb::BackupHeader& header)
+      : folder_(folder),
+        header_(header),
+        draft_(folder / "instant"),
+        writer_(std::bind_front(&DraftFile::write, &draft_), header) {}
+
+  void add(const pb::BackupBlock& block) { writer_.add(block); }
+  void add(pb::Patch patch) {
+    pb::BackupBlock block;
+    *block.mutable_patch() = std::move(patch);
+    add(block);
+  }
+  // Returns the file's size.
+  uint64_t finish(const pb::BackupInstant& instant) {
+    pb::BackupBlock block;
+    *block.mutable_instant() = instant;
+    add(block);
+    const fs::path path = folder_ / file_name_of(header_, instant.time_ms());
+    draft_.commit_as(path);
+    return fs::file_size(path);
+  }
+
+ private:
+  const fs::path folder_;
+  const pb::BackupHeader header_;
+  DraftFile draft_;
+  InstantWriter writer_;
+};
+
+// Merges the files of an instant into a whole one. Returns its size, or zero if it was stopped.
+uint64_t write_whole_file(const fs::path& folder, uint64_t number) {
+  CheckedBackup parts(BackupFolder(folder).files_of(number), /*shows_progress=*/false);
+  pb::BackupHeader header = parts.header();
+  header.set_number(number);
+  InstantFile file(folder, header);
+  backup::PatchWriter patches([&](pb::Patch patch) { file.add(std::move(patch)); });
+  for (auto reading = parts.read({}); const std::optional<tree::Row> row = reading.next();) {
+    if (is_stop_requested) return 0;
+    if (row->expiry != backup::kErased) patches.add(*row);
+  }
+  patches.flush();
+  for (const pb::Patch& patch : parts.later_patches()) {
+    pb::BackupBlock block;
+    *block.mutable_later_patch() = patch;
+    file.add(block);
+  }
+  return file.finish(parts.instant());
+}
+
+// Makes the folder if need be. No other follower can have it until the descriptor is closed.
+net::Descriptor lock_folder(const std::string& path) {
+  if (path == "-" || (fs::exists(path) && !fs::is_directory(path))) {
+    throw bad_input("{} is not a folder; give --follow a folder, or a new name.", path);
+  }
+  if (fs::create_directories(path)) {
+    const store::Status synced = store::sync_directory(fs::canonical(path).parent_path());
+    if (!synced.ok()) throw Failure(Outcome::kBadInput, synced.sentence);
+  }
+  net::Descriptor lock(
+      open((fs::path(path) / ".lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (lock && flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
+  if (errno == EWOULDBLOCK)
+    throw bad_input("Another backup is writing {}; stop that one first.", path);
+  throw bad_input("Cannot write {} ({}); put the backup somewhere else.", path,
+                  std::generic_category().message(errno));
+}
+
+class Follower {
+ public:
+  Follower(CaptureRunner& runner, const NewBackupRequest& request)
+      : runner_(runner),
+        keep_(request.keep),
+        lock_(lock_folder(request.path)),
+        path_(fs::canonical(request.path)),
+        header_(runner.new_header(request.range())) {
+    if (const BackupFolder folder(path_); folder.empty()) {
+      begin(client::StreamPlace(request.range()));
+    } else {
+      carry_on(folder);
+    }
+  }
+  Follower(const Follower&) = delete;
+  // This ends the merging too, if a failure has ended the run.
+  ~Follower() { is_stop_requested = true; }
+
+  void run() {
+    while (!is_stop_requested) {
+      for (const pb::BackupBlock& block : runner_.run()) {
+        block.has_instant() ? store(block.instant()) : file_->add(block);
+      }
+    }
+  }
+
+ private:
+  void begin(client::StreamPlace from) {
+    const std::string draft = fmt::format("instant{}", kDraftMark);
+    for (const fs::directory_entry& entry : fs::directory_iterator(path_)) {
+      if (entry.path().filename().string().starts_with(draft)) fs::remove(entry);
+    }
+    file_ = std::make_unique<InstantFile>(path_, header_);
+    runner_.start(std::move(from), kPeriod);
+  }
+
+  void carry_on(const BackupFolder& folder) {
+    const pb::BackupHeader found = folder.header();
+    if (found.cluster() != header_.cluster()) {
+      throw bad_input("{} holds the backup of another cluster; give a new folder.", path_.string());
+    }
+    if (found.low() != header_.low() || found.high() != header_.high()) {
+      throw bad_input("{} holds a backup of the keys {}; give that range, or a new folder.",
+                      path_.string(), admin::in_words({found.low(), found.high()}));
+    }
+    const std::unique_ptr<CheckedBackup> last = folder.check(folder.latest());
+    for (const std::string& file : folder.files_of(last->number())) count(fs::file_size(file));
+    header_.set_series(found.series());
+    header_.set_number(last->number() + 1);
+    header_.set_since_ms(last->instant().time_ms());
+    const auto token = client::StreamPlace::parse(last->instant().token());
+    begin(token ? token->place : client::StreamPlace({found.low(), found.high()}));
+    for (const pb::Patch& patch : last->later_patches()) file_->add(patch);
+  }
+
+  void store(const pb::BackupInstant& instant) {
+    count(file_->finish(instant));
+    print(fmt::format("Stored the instant {}.\n", format_time(instant.time_ms())));
+    flush_output();
+    tidy(instant.time_ms());
+    header_.set_number(header_.number() + 1);
+    header_.set_since_ms(instant.time_ms());
+    file_ = std::make_unique<InstantFile>(path_, header_);
+  }
+
+  // The first file that is counted is a whole one.
+  void count(uint64_t file_bytes) {
+    (whole_bytes_ == 0 ? whole_bytes_ : changed_bytes_) += file_bytes;
+    files_++;
+  }
+
+  void tidy(uint64_t now_ms) {
+    const bool has_merged = merging_.valid();
+    if (has_merged) {
+      if (merging_.wait_for(0s) != std::future_status::ready) return;
+      whole_bytes_ = merging_.get();
+    }
+    if (keep_ && (has_merged || header_.number() % kInstantsBetweenRemovals == 0)) {
+      BackupFolder(path_).remove_before(now_ms - std::min<uint64_t>(now_ms, *keep_ / 1ms));
+    }
+    const bool is_due =
+        changed_bytes_ >= std::max(whole_bytes_, kLeastBytesToMerge) || files_ >= kMostFilesToMerge;
+    // The next instants have the first claim on the disk.
+    if (!is_due || fs::space(path_).available < 2 * (whole_bytes_ + changed_bytes_)) return;
+    merging_ = std::async(std::launch::async, write_whole_file, path_, header_.number());
+    changed_bytes_ = files_ = 0;
+  }
+
+  CaptureRunner& runner_;
+  const std::optional<Duration> keep_;
+  const net::Descriptor lock_;
+  const fs::path path_;
+  // Those of the next instant.
+  pb::BackupHeader header_;
+  std::unique_ptr<InstantFile> file_;
+  // The size of the last whole file, and the size and number of those since.
+  uint64_t whole_bytes_ = 0;
+  uint64_t changed_bytes_ = 0;
+  uint64_t files_ = 0;
+  std::future<uint64_t> merging_;
+};
+
+}  // namespace
+
+void follow_into_folder(CaptureRunner& runner, const NewBackupRequest& request) {
+  Follower(runner, request).run();
+}
+
+}  // namespace roamtree::cli

@@ -1,0 +1,53 @@
+#include "cli/draft_file.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "cli/failure.h"
+#include "store/file.h"
+
+namespace roamtree::cli {
+
+namespace fs = std::filesystem;
+
+DraftFile::DraftFile(const fs::path& path) : path_(path) {
+  if (fs::exists(path) && !fs::is_regular_file(path)) {
+    file_ = net::Descriptor(open(path.c_str(), O_WRONLY | O_CLOEXEC));
+    check(static_cast<bool>(file_));
+    return;
+  }
+  path_ = fs::weakly_canonical(fs::absolute(path));
+  std::string draft = fmt::format("{}{}XXXXXX", path_.string(), kDraftMark);
+  file_ = net::Descriptor(mkostemp(draft.data(), O_CLOEXEC));
+  check(static_cast<bool>(file_));
+  draft_ = draft;
+}
+
+DraftFile::~DraftFile() {
+  std::error_code ignored;
+  if (!draft_.empty()) fs::remove(draft_, ignored);
+}
+
+void DraftFile::write(std::string_view bytes) const {
+  while (!bytes.empty()) {
+    const ssize_t written = ::write(file_.get(), bytes.data(), bytes.size());
+    check(written > 0 || errno == EINTR);
+    if (written > 0) bytes.remove_prefix(written);
+  }
+}
+
+void DraftFile::commit_as(const fs::path& path) {
+  if (draft_.empty()) return;
+  check(fsync(file_.get()) == 0);
+  const store::Status renamed = store::rename_file(draft_, path);
+  if (!renamed.ok()) throw Failure(Outcome::kBadInput, renamed.sentence);
+  draft_.clear();
+}
+
+void DraftFile::check(bool succeeded) const {
+  if (succeeded) return;
+  throw bad_input("Cannot write {} ({}); put the backup somewhere else.", path_.string(),
+                  std::generic_category().message(errno));
+}
+
+}  // namespace roamtree::cli

@@ -1,0 +1,30 @@
+// A standby: a cluster that `restore --follow` keeps up to date from another's folder of instants.
+//
+// The standby's group 0 records the last instant that it holds whole, and the one that it is being
+// brought to. The feeder changes that record before and after it applies any changes, and stops if
+// somebody else has changed it. Changes are whole rows, so applying them again does no harm.
+// Whoever comes next therefore applies all that follows the first of those instants, up to the
+// second at least. To *take over* is to do that once more, and to drop the record.
+//
+// Each function's client must have its own thread.
+#pragma once
+
+#include <optional>
+
+#include "cli/checked_backup.h"
+#include "cli/restore.h"
+#include "proto/marks.pb.h"
+
+namespace roamtree::cli {
+
+// The cluster's record, if it is a standby. Below the feature level kMarks it cannot be one, which
+// with `must_know` is a Failure.
+std::optional<pb::Standby> find_standby(Client& client, bool must_know);
+// Records that this range now holds the backup's instant.
+pb::Standby begin_standby(Client& client, const CheckedBackup& backup, const KeyRange& range);
+// Drops the record if it is about any of these keys.
+void end_standby_over(Client& client, const KeyRange& range);
+// With `follow`, applies each new instant until SIGTERM or SIGINT. Otherwise it takes over.
+void feed_standby(Client& client, const RestoreRequest& request, const pb::Standby& standby);
+
+}  // namespace roamtree::cli
