@@ -38,9 +38,11 @@ class Steps {
     if (actor_ == kTwin) return restart_twin();
     restart();
     kill();
-    lose_disk();
-    lose_machine();
-    lose_disk_evidently();
+    if ((scope_.fragile & self_) != 0) {
+      lose_disk();
+      lose_machine();
+      lose_disk_evidently();
+    }
     rescue();
     learn_of_rescue();
   }
@@ -465,8 +467,25 @@ class Steps {
     return me_.log.term_at(size) < kRescueTerm && std::ranges::any_of(now_.processes, predates);
   }
 
+  // Two old disks could revive a membership in which they were a quorum, together with a voter
+  // that has heard nothing since.
+  bool all_know_that_two_are_no_quorum() const {
+    const Log& log = now_.committed;
+    uint8_t since = log.size();
+    while (since > 1 && count(log.membership_at(since - 1).voters) > 3) since--;
+    return count(log.membership().voters) > 3 && sound_voters_hold({log.term_at(since), since});
+  }
+
+  bool may_lose_another_disk() const {
+    if (now_.has_lost_disk == 0) return true;
+    if (!now_.has_five_replicas() || count(now_.has_lost_disk | self_) > 2) return false;
+    const Membership last = now_.committed.membership();
+    const Servers lost = (now_.has_lost_disk | self_) & (last.voters | last.in_transit());
+    return count(lost) < last.fewest_copies() && all_know_that_two_are_no_quorum();
+  }
+
   void lose_disk() {
-    if (now_.budget.lost_disks == 0 || now_.has_lost_disk != 0) return;
+    if (now_.budget.lost_disks == 0 || !may_lose_another_disk()) return;
     for (uint8_t size = 0; size <= me_.log.size() - me_.unsynced; size++) {
       if (would_undo_rescue(size)) continue;
       State next = now_;
@@ -509,15 +528,18 @@ class Steps {
     }
   }
 
+  bool sound_voters_hold(Position entry) const {
+    const Servers sound = without(now_.committed.membership().voters, now_.has_lost_disk);
+    for (int server = 0; server < kMaxServers; server++) {
+      if ((sound & only(server)) != 0 && !now_.processes[server].log.contains(entry)) return false;
+    }
+    return true;
+  }
+
   // Otherwise the only witness of a claim may be the other disk that is lost.
   bool three_know_that_they_vote() const {
-    const Servers voters = now_.committed.membership().voters;
-    for (int server = 0; server < kMaxServers; server++) {
-      const Process& process = now_.processes[server];
-      if ((without(voters, now_.has_lost_disk) & only(server)) == 0) continue;
-      if (!process.log.contains(now_.committed.membership_since())) return false;
-    }
-    return count(voters) >= 3;
+    return count(now_.committed.membership().voters) >= 3 &&
+           sound_voters_hold(now_.committed.membership_since());
   }
 
   void lose_disk_evidently() {
@@ -600,7 +622,7 @@ State initial_state(const Scope& scope) {
               .one_machine = scope.one_machine,
               .budget = scope.budget,
               .terms_won = 1 << 1};
-  if (scope.claims) state.latest_claims = state.recovered_claims = {1, 1, 1, 1};
+  if (scope.claims) state.latest_claims = state.recovered_claims = {1, 1, 1, 1, 1, 1};
   state.committed.append(1, {.voters = scope.voters, .demoted = scope.demoted});
   Process& leader = state.processes[0];
   for (int server = 0; server < kMaxServers; server++) {

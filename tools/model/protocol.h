@@ -63,6 +63,9 @@ enum class Flaw {
   kTokenDespiteLaterClaim,
   kNoClaimsInEntries,
   kStartOverBesideOldDisk,
+  kExcuseOneOfFiveVoters,
+  kLearnerCountsAnyVoter,
+  kCountOnThePresentQuorum,
 };
 
 // At the start A leads, and all of these have its one entry.
@@ -72,6 +75,8 @@ struct Scope {
   Servers learners = 0;
   // Two servers that share a machine, or a zone.
   Servers one_machine = 0;
+  // Those whose disks may be lost. Followers are alike, so two of them can stand for all.
+  Servers fragile = A | B | C | D | E | F;
   Budget budget;
   // Whether a leader's own disk may lag, and a new replica be left with part of a log.
   bool slow_syncs = false;

@@ -3,18 +3,12 @@
 #include <gmock/gmock.h>
 
 #include "base/probes.h"
-#include "model/search.h"
+#include "model/testing.h"
 
 namespace roamtree::model {
 namespace {
 
 using testing::HasSubstr;
-
-void expect_safe(const Scope& scope) {
-  const Findings findings = search(scope);
-  std::cout << findings.states << " states\n";
-  EXPECT_TRUE(findings.counterexample.empty()) << findings.counterexample;
-}
 
 // A is the only voter that B's twin knows, and the group then moves on to four.
 constexpr std::string_view kATwinIsLeftBehind = R"(
@@ -392,13 +386,7 @@ constexpr Rule kRules[] = {
 
 using EachRule = testing::TestWithParam<Rule>;
 
-TEST_P(EachRule, IsNeeded) {
-  const Rule& rule = GetParam();
-  expect_safe(rule.scope);
-  const std::string counterexample = search(rule.scope, rule.flaw).counterexample;
-  std::cout << counterexample << '\n';
-  EXPECT_NE(counterexample, "");
-}
+TEST_P(EachRule, IsNeeded) { expect_needed(GetParam().scope, GetParam().flaw); }
 
 INSTANTIATE_TEST_SUITE_P(Recovery, EachRule, testing::ValuesIn(kRules),
                          [](const auto& each) { return each.param.broken_as; });

@@ -7,8 +7,8 @@
 namespace roamtree::model {
 namespace {
 
-// Survey::may_lack_commits. A committed entry was on two disks, so the best log must reach as far
-// as the second furthest of the logs that are known to be lost.
+// Survey::may_lack_commits. Fewer of the logs that are known to be lost may reach beyond the best
+// log than a committed entry has copies.
 bool may_lack_commits(const Process& process, Servers self, Membership best, Flaw flaw) {
   const Survey& survey = process.memory.survey;
   const Servers deciding = best.voters | best.in_transit();
@@ -32,7 +32,10 @@ bool may_lack_commits(const Process& process, Servers self, Membership best, Fla
     place = std::max(place, bound);
   }
   std::ranges::sort(bounds, std::greater());
-  return flaw != Flaw::kCountEmptyDisks && std::max(survey.best, process.log.last()) < bounds[1];
+  const int copies =
+      flaw == Flaw::kCountOnThePresentQuorum ? count(best.voters) / 2 + 1 : best.fewest_copies();
+  return flaw != Flaw::kCountEmptyDisks &&
+         std::max(survey.best, process.log.last()) < bounds[copies - 1];
 }
 
 // Survey::has_answered. One answer may come from a hung disk, if another voter will remember the
@@ -69,6 +72,22 @@ int excused_referrals(const Survey& survey, Membership best, Flaw flaw) {
   return flaw == Flaw::kExcuseAllReferrals ? kMaxServers : 1;
 }
 
+// Survey::short_of_majority.
+bool has_sound_majority(const Survey& survey, Membership best, Servers of, Flaw flaw) {
+  const Servers helpful = without(survey.answered, survey.empty) & of;
+  const int maybe_old =
+      flaw == Flaw::kLearnerCountsAnyVoter
+          ? 0
+          : std::min(count(helpful & survey.recovering), best.fewest_copies() - 2);
+  return 2 * (count(helpful) - maybe_old) > count(of);
+}
+
+bool has_heard_every_voter(Servers heard, Servers deciding, Flaw flaw) {
+  if (flaw == Flaw::kAskOnlyAMajority) return is_majority(heard, deciding);
+  const int excused = flaw == Flaw::kExcuseOneOfFiveVoters && count(deciding) >= 5 ? 1 : 0;
+  return count(without(deciding, heard)) <= excused;
+}
+
 // Survey::missing.
 bool has_heard_enough(const State& state, const Process& process, Servers self, Flaw flaw) {
   const Survey& survey = process.memory.survey;
@@ -84,11 +103,9 @@ bool has_heard_enough(const State& state, const Process& process, Servers self, 
   const Servers deciding = best.voters | best.in_transit();
   const Servers heard = survey.answered | self;
   if ((deciding & self) == 0) {
-    const Servers helpful = without(survey.answered, survey.empty);
-    if (!is_majority(helpful, best.voters)) return false;
-    if (!is_majority(helpful, best.voters | best.leaving)) return false;
-  } else if (flaw == Flaw::kAskOnlyAMajority ? !is_majority(heard, deciding)
-                                             : without(deciding, heard) != 0) {
+    if (!has_sound_majority(survey, best, best.voters, flaw)) return false;
+    if (!has_sound_majority(survey, best, best.voters | best.leaving, flaw)) return false;
+  } else if (!has_heard_every_voter(heard, deciding, flaw)) {
     return false;
   }
 
@@ -96,9 +113,9 @@ bool has_heard_enough(const State& state, const Process& process, Servers self, 
   if ((survey.referring & deciding) != 0) referred |= survey.referred;
   if (count(without(referred, heard)) > excused_referrals(survey, best, flaw)) return false;
 
-  // The program cannot tell that there has been a rescue. Before one, this only makes it wait.
+  // The program always does this. With three replicas and no rescue, it only makes it wait.
   const bool all_restarted = without(deciding, survey.recovering | self) == 0;
-  if (state.was_rescued && (deciding & self) != 0 && all_restarted &&
+  if ((state.was_rescued || state.has_five_replicas()) && (deciding & self) != 0 && all_restarted &&
       without(best.demoted | state.named, heard) != 0 && flaw != Flaw::kRestartWithoutTheDemoted) {
     return false;
   }
@@ -206,10 +223,12 @@ std::string_view find_lack_of_copies(const State& state) {
   const Membership membership = state.committed.membership();
   if (state.has_lost_disk != 0 || (state.was_rescued && count(membership.voters) == 1)) return "";
   const Servers disks = disks_with(state.committed.last(), state);
-  if (count(disks) < 2)
-    return "Another disk may be lost now, and a committed entry is on only one.";
+  if (count(disks) < membership.fewest_copies()) {
+    return "A committed entry is on no more disks than may be lost now.";
+  }
   if (disks == state.one_machine) return "A committed entry is on only one machine.";
-  if (count(membership.voters) == 4 && !membership.is_quorum(~state.one_machine)) {
+  if (count(membership.voters) == (state.has_five_replicas() ? 6 : 4) &&
+      !membership.is_quorum(~state.one_machine)) {
     return "The group would not outlive the loss of one machine.";
   }
   return "";
@@ -298,9 +317,9 @@ void note_answer(const State& state, int from, Process& asker, Flaw flaw) {
     survey.lost_log_ends[std::countr_zero(address)] = answerer.lost_log_end;
   }
   survey.own_claims[std::countr_zero(address)] = answerer.claims[std::countr_zero(address)];
-  if ((state.was_rescued || asker.assurance == Assurance::kToken) && !answerer.has_recovered()) {
-    survey.recovering |= address;
-  }
+  const bool minds_recovery =
+      state.was_rescued || state.has_five_replicas() || asker.assurance == Assurance::kToken;
+  if (minds_recovery && !answerer.has_recovered()) survey.recovering |= address;
 
   if ((answerer.has_recovered() || flaw == Flaw::kVouchWhileRecovering) &&
       count(membership.voters) == 2) {

@@ -9,7 +9,7 @@ namespace roamtree::model {
 namespace {
 
 std::string name_of(const State& state, int process) {
-  return fmt::format("{}{}", "ABCD"[std::countr_zero(state.address_of(process))],
+  return fmt::format("{}{}", "ABCDEF"[std::countr_zero(state.address_of(process))],
                      process == kTwin ? "'s twin" : "");
 }
 

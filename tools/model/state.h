@@ -15,9 +15,9 @@
 
 namespace roamtree::model {
 
-inline constexpr int kMaxServers = 4;
+inline constexpr int kMaxServers = 6;
 inline constexpr int kMaxEntries = 12;
-// Processes 0 to 3 are the latest at each server's address. This one is an earlier process that is
+// Processes 0 to 5 are the latest at each server's address. This one is an earlier process that is
 // still running at one of them.
 inline constexpr int kTwin = kMaxServers;
 // The first term of the era that a rescue begins.
@@ -25,7 +25,7 @@ inline constexpr uint8_t kRescueTerm = 4;
 
 // A set of servers, one bit for each.
 using Servers = uint8_t;
-inline constexpr Servers A = 1, B = 2, C = 4, D = 8;
+inline constexpr Servers A = 1, B = 2, C = 4, D = 8, E = 16, F = 32;
 
 constexpr Servers only(int server) { return static_cast<Servers>(1 << server); }
 constexpr Servers without(Servers all, Servers these) { return static_cast<Servers>(all & ~these); }
@@ -34,16 +34,16 @@ constexpr bool is_majority(Servers some, Servers all) { return 2 * count(some & 
 
 // As raft::Membership. Any other server that has a replica is a learner.
 struct Membership {
-  Servers voters : 4 = 0;
-  // Two servers of one machine, of which one is taking the other's place.
-  Servers swapping : 4 = 0;
-  Servers joining : 4 = 0;
-  Servers leaving : 4 = 0;
-  Servers demoted : 4 = 0;
+  Servers voters : 7 = 0;
   // Its writer knew that the twin is superseded, and so tells whoever gets the entry.
   uint8_t fences_twin : 1 = 0;
   // The latest claim to the twin's address that its writer knew.
-  uint8_t twins_claim : 3 = 0;
+  uint8_t twins_claim = 0;
+  // Two servers of one machine, of which one is taking the other's place.
+  Servers swapping = 0;
+  Servers joining = 0;
+  Servers leaving = 0;
+  Servers demoted = 0;
 
   Servers in_transit() const { return joining | leaving; }
   // While both servers of a swap are voters they have one vote, which needs them both.
@@ -51,6 +51,10 @@ struct Membership {
     if (swapping == 0 || (voters & swapping) != swapping) return is_majority(some, voters);
     return is_majority(some, voters & ~(swapping & -swapping)) &&
            is_majority(some, voters & ~(swapping & (swapping - 1)));
+  }
+  int fewest_copies() const {
+    const int votes = count(voters | in_transit()) - (swapping != 0 ? 1 : 0);
+    return std::max(2, (votes + 1) / 2);
   }
   bool operator==(const Membership&) const = default;
 };
@@ -123,7 +127,7 @@ struct Survey {
   // Those who had recovered, and whose logs had two voters.
   Servers witnesses = 0;
   bool heard_twin = false;
-  // Those who said that they were recovering, if there has been a rescue or the asker has a token.
+  // Those who said that they were recovering, where that can matter.
   Servers recovering = 0;
   // Those whose disks may not have the asker's generation.
   Servers unsynced = 0;
@@ -229,6 +233,7 @@ struct State {
   Claims latest_claims{};
   Claims recovered_claims{};
 
+  bool has_five_replicas() const { return count(named) >= 5; }
   Servers address_of(int process) const { return process == kTwin ? twin_address : only(process); }
   // A process that has seen no term belongs to the first era that it hears of.
   bool predates_rescue(const Process& process) const {
