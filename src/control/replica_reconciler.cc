@@ -27,11 +27,20 @@ bool awaits_an_anchor(const replica::Replica& replica, const net::Transport& tra
 constexpr int kMostDoublings = 4;
 // A disk that is too slow for an election takes so long over these that its server reports it.
 constexpr int kTrialEntries = 3;
+constexpr Duration kTimeForTwoDemotions = 2 * raft::Settings{}.demote_after;
 
 bool is_up_to_date(const replica::Replica& replica, PeerId peer, replica::LogIndex stored = {}) {
   return std::ranges::any_of(replica.status().members, [&](const auto& member) {
     return member.id == peer && member.up_to_date && member.match >= stored;
   });
+}
+
+// Only a group of over three voters may have a second demotion to make.
+bool has_one_of_many_to_demote(const replica::Replica& replica) {
+  return replica.members().size() > balance::kUsualReplicas &&
+         std::ranges::any_of(replica.status().members, [&](const raft::MemberStatus& member) {
+           return !member.live && std::ranges::count(replica.members(), member.id) != 0;
+         });
 }
 
 // Logs one entry after another, until the peer has stored the one at `end`.
@@ -194,6 +203,9 @@ void ReplicaReconciler::return_leadership(replica::Replica& replica, Assignment&
       slow_server_detector_.is_saturated(self_) || slow_server_detector_.is_saturated(wanted);
   const int doublings = is_surge ? kMostDoublings : assignment.recent_handovers;
   if (now - assignment.caught_up_since < settings_.hand_over_delay * (1 << doublings)) return;
+  // The next leader would count the silence afresh.
+  if (now - assignment.caught_up_since < kTimeForTwoDemotions && has_one_of_many_to_demote(replica))
+    return;
   if (!replica.transfer_leadership(wanted)) return;
   RT_REACHED("control: leadership was returned to the wanted leader");
   assignment.handed_over_at = now;

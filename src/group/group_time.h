@@ -18,7 +18,9 @@
 //
 // 3. Anchoring (home/timekeeper.h). The home anchors a member that is new, has rebooted or has
 //    strayed, at no later a time than most votes have reached. So that never advances the time. Of
-//    two votes that differ, the later moves, unless it is vouched for as in step 4.
+//    two votes that differ, the later moves, unless it is vouched for as in step 4. If five voters
+//    have become three, their majorities need share no member, so all three count until they have
+//    been anchored anew.
 //
 // 4. Outages. If most members have no vote, nobody has measured the time since the last stamp. The
 //    group logs how far synchronised wall clocks (as the kernel reports them) are ahead of its

@@ -70,7 +70,7 @@ bool Anchoring::is_needed() const {
   const auto has_need = [&](const HeardMember& member) {
     return needs_anchor(member, time, kClockToleranceMs);
   };
-  return std::ranges::any_of(heard_, has_need);
+  return votes().counts_former_voters() || std::ranges::any_of(heard_, has_need);
 }
 
 bool Anchoring::begin_anew(std::optional<int64_t> lead_ms, bool trusts_any_clock) {
@@ -93,6 +93,11 @@ void Anchoring::mend(bool is_patient, int64_t least_before_ms) {
   const int anchored = timekeeping_.anchors_size();
   const bool can_outvote = votes().all().size() > votes().majority();
   const int64_t most_ahead_ms = is_patient && !can_outvote ? kMostSpreadMs : kClockToleranceMs;
+  if (votes().counts_former_voters()) {
+    // All are anchored anew, so that no vote is ahead of one that has dated a hold.
+    if (!std::ranges::all_of(heard_, is_bounded, &HeardMember::clock)) return;
+    timekeeping_.clear_anchors();
+  }
   for (const HeardMember& member : heard_) {
     const net::HeardClock& clock = member.clock;
     if (!is_bounded(clock) || !needs_anchor(member, time, most_ahead_ms)) continue;

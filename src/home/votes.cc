@@ -29,6 +29,10 @@ Votes::Votes(std::span<const PeerId> voters, const HeardMembers& heard,
     return timekeeping == nullptr || find_anchor(voter, *timekeeping) != nullptr;
   });
   majority_ = std::max(anchored / 2 + 1, (voters.size() + 1) / 2);
+  // Two of the three voters that are left of five need not include one whose vote dated a hold.
+  const size_t of_all_anchors = timekeeping == nullptr ? 0 : (timekeeping->anchors_size() + 1) / 2;
+  counts_former_voters_ = of_all_anchors > majority_ && voters.size() > 1;
+  if (counts_former_voters_) majority_ = of_all_anchors;
   // The survivor of a rescue may be ahead of the two votes that dated a hold.
   if (voters.size() == 1 && timekeeping != nullptr && timekeeping->anchors_size() > 1) return;
   for (const auto& [id, clock] : heard) {

@@ -52,6 +52,8 @@ class Votes {
   std::span<const Vote> all() const { return votes_; }
   size_t majority() const { return majority_; }
   bool has_majority() const { return votes_.size() >= majority_; }
+  // Whether the majority is larger than the voters alone would need, until they are anchored anew.
+  bool counts_former_voters() const { return counts_former_voters_; }
   // The highest value that a majority reaches. There must be a majority of votes.
   int64_t reached_by_most(absl::FunctionRef<int64_t(const Vote&)> value_of) const;
 
@@ -67,6 +69,7 @@ class Votes {
  private:
   absl::InlinedVector<Vote, 4> votes_;
   size_t majority_;
+  bool counts_former_voters_;
 };
 
 }  // namespace roamtree::home

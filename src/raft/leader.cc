@@ -145,6 +145,7 @@ Witnesses Leader::witnesses() const {
   const Membership& membership = state_.log.membership();
   if (membership.shares_a_vote() || !membership.is_voter(state_.self)) return {};
   Witnesses witnesses{.needed = membership.quorum() - 1};
+  if (planted(Bug::kBelieveOneWitness)) witnesses.needed = std::min<size_t>(witnesses.needed, 1);
   for (const Progress& other : tracker_.all()) {
     const uint64_t digest = membership.is_voter(other.id()) ? other.term_digest() : 0;
     if (digest != 0) witnesses.all.push_back({other.id(), digest});
@@ -292,15 +293,20 @@ void Leader::promote_demoted_learner() {
 void Leader::choose_suspect() {
   const Membership& membership = state_.log.membership();
   const PeerId before = std::exchange(suspect_, kNobody);
-  Duration longest = state_.settings.demote_after / 2;
+  std::pair<bool, Duration> worst;
   for (const PeerId voter : membership.voters) {
     const Progress* other = tracker_.find(voter);
-    if (other == nullptr || other->silence() <= longest) continue;
-    longest = other->silence();
+    if (other == nullptr || other->silence() <= state_.settings.demote_after / 2) continue;
+    const std::pair rank(voter != defended_, other->silence());
+    if (rank <= worst) continue;
+    worst = rank;
     if (membership.voters.size() > kFewestVoters) suspect_ = voter;
   }
+  if (suspect_ == kNobody) defended_ = kNobody;
+  if (suspect_ == before) return;
+  suspected_since_ = state_.now;
   // Whoever acknowledges the trial entry must have been told of the suspect.
-  if (suspect_ != before) trial_entry_.reset();
+  trial_entry_.reset();
 }
 
 void Leader::demote_silent_voter() {
@@ -316,6 +322,7 @@ void Leader::demote_silent_voter() {
   };
   if (RT_REACHED_IF("raft: a silent voter was defended by another",
                     std::ranges::any_of(tracker_.all(), defends))) {
+    if (state_.now >= suspected_since_ + state_.settings.demote_after / 2) defended_ = suspect_;
     trial_entry_.reset();
     return;
   }

@@ -112,6 +112,9 @@ class Leader {
   std::map<uint64_t, ReadTicket> questions_;
   // A voter that has been silent for half as long as a demotion takes. The others ping it.
   PeerId suspect_ = kNobody;
+  Instant suspected_since_{};
+  // The last suspect that others went on defending. Any other silent voter comes before it.
+  PeerId defended_ = kNobody;
   // An entry appended since a voter fell silent. Its commit shows that the other voters can do
   // without the silent one.
   std::optional<Index> trial_entry_;

@@ -27,6 +27,11 @@ bool Membership::is_quorum(absl::FunctionRef<bool(PeerId)> agrees) const {
   return votes >= quorum();
 }
 
+size_t Membership::fewest_copies() const {
+  return raft::fewest_copies(voters.size() + (in_transit() != kNobody ? 1 : 0) -
+                             (outgoing != kNobody ? 1 : 0));
+}
+
 bool Membership::contains(PeerId peer) const {
   return is_voter(peer) || is_learner(peer) || (peer != kNobody && peer == in_transit());
 }

@@ -13,10 +13,12 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
 #include "base/ids.h"
+#include "base/probes.h"
 #include "proto/raft.pb.h"
 #include "raft/generations.h"
 
@@ -28,6 +30,10 @@ inline constexpr size_t kMaxMembers = 16;
 // No removal leaves fewer voters than this. A lone voter's writes are on one disk, and it has
 // nobody to recover from.
 inline constexpr size_t kFewestVoters = 2;
+
+// On how many disks an entry must be, if it is committed while a group has this many votes, or
+// after it has lost one. That is two for three or four votes, and three for five or six.
+constexpr size_t fewest_copies(size_t votes) { return std::max(kFewestVoters, (votes + 1) / 2); }
 
 // Nobody has two roles, and at most one server is in transit.
 struct Membership {
@@ -66,9 +72,15 @@ struct Membership {
   // Whether the leader has a further entry to append, to finish a change.
   bool is_changing() const { return in_transit() != kNobody || shares_a_vote(); }
   // How many votes decide.
-  size_t quorum() const { return (voters.size() - (shares_a_vote() ? 1 : 0)) / 2 + 1; }
+  size_t quorum() const {
+    const size_t majority = (voters.size() - (shares_a_vote() ? 1 : 0)) / 2 + 1;
+    return planted(Bug::kTakeTwoForAMajority) ? std::min<size_t>(majority, 2) : majority;
+  }
   // Whether the voters for which `agrees` holds have that many.
   bool is_quorum(absl::FunctionRef<bool(PeerId)> agrees) const;
+  // The fewest members that could commit anything after this membership without the others. That
+  // may be fewer than its quorum, since a removal takes effect before it is committed.
+  size_t fewest_copies() const;
 
   bool operator==(const Membership&) const = default;
 };

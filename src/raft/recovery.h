@@ -6,6 +6,10 @@
 // old disk looks just like a current one. So no start trusts its disk. A *recovering* replica takes
 // appends like any follower, but it does not vote, and its replies say that they do not count.
 //
+// The rules hold for any size of group, through one number. A committed entry has at least
+// Membership::fewest_copies: two in a group of three or four voters, and three in one of five or
+// six. Fewer disks than that may be old or empty at a time.
+//
 // ---- The steps ----
 //
 // 1. The replica takes a new *generation*, a number above that of every earlier process that it
@@ -51,7 +55,7 @@
 //
 // ---- A group never goes back in silence (Survey::may_lack_commits) ----
 //
-// Two voters that are not established may have committed an entry which no other has. No survey
+// If as many voters are not established as an entry has copies, no other may have it. No survey
 // ends then, and the group stops until one of those disks is back, or the operator rescues it. The
 // exception is a replica that replaces a damaged one: it knows how far the lost log reached
 // (Start::lost_log_end), and has lost nothing if the best log reaches as far. A lone voter, which a
@@ -93,11 +97,12 @@
 //    its address helped to commit.
 //  - A copy replaces entries only with those of a more up-to-date log.
 //
-// So committed entries survive any crashes, and one disk at a time that is old or empty. The price
-// is availability: when a server that must answer is silent, the replica waits, and says for whom.
+// So committed entries survive any crashes, and one disk at a time that is old or empty; or two,
+// once five voters all know that they vote. The price is availability: when a server that must
+// answer is silent, the replica waits, and says for whom.
 //
-// journal/old-disks.md, journal/twins.md and journal/demotion.md give the arguments, and
-// tools/model checks a model of the protocol.
+// journal/old-disks.md, journal/twins.md, journal/demotion.md and journal/five-replicas.md give the
+// arguments, and tools/model checks a model of the protocol.
 #pragma once
 
 #include <optional>

@@ -129,7 +129,7 @@ LogPosition Survey::forgotten_by(const Answer& answer) const {
   return is_bounded ? *answer.lost_end : kAnything;
 }
 
-// A committed entry was on two disks, and is in the best log unless both have lost it. A leader's
+// A committed entry is in the best log unless all who held it have lost it. A leader's
 // word is no exception: its lease rests on its clock, and it soon has no quorum anyway.
 bool Survey::may_lack_commits() const {
   const Answer best = this->best();
@@ -147,7 +147,7 @@ bool Survey::may_lack_commits() const {
   }
   const size_t ahead =
       std::ranges::count_if(by_vote, [&](const auto& pair) { return pair.second > best.last; });
-  return ahead >= kFewestVoters;
+  return ahead >= membership.fewest_copies();
 }
 
 // A member whose disk has stalled answers from memory. That is enough if it is the only such
@@ -204,8 +204,10 @@ std::vector<PeerId> Survey::missing(const std::vector<PeerId>& hinted) const {
     }
   } else {
     // A removal may yet be undone, so it takes a majority both with and without the leaver.
-    silent = short_of_majority(membership.voters);
-    add_all(short_of_majority(voters_and(membership.leaving, membership)), silent);
+    // One copy of its promotion survives, and this replica's disk is among those that may not.
+    const size_t other_old_disks = membership.fewest_copies() - 2;
+    silent = short_of_majority(membership.voters, other_old_disks);
+    add_all(short_of_majority(voters_and(membership.leaving, membership), other_old_disks), silent);
   }
   // A new replica may be at the address of a member that was deleted long ago. The new replica
   // cannot say that this membership is obsolete, as that member could have, but its referrals can.
@@ -269,11 +271,16 @@ std::vector<PeerId> Survey::silent_among(std::vector<PeerId> peers) const {
   return peers;
 }
 
-std::vector<PeerId> Survey::short_of_majority(const std::vector<PeerId>& peers) const {
+// Up to `old_disks` of the members that are recovering do not count.
+std::vector<PeerId> Survey::short_of_majority(const std::vector<PeerId>& peers,
+                                              size_t old_disks) const {
   std::vector<PeerId> unhelpful = peers;
   std::erase_if(unhelpful,
                 [&](PeerId peer) { return has_answered(peer) && !answers_.at(peer).is_empty(); });
-  if (2 * unhelpful.size() < peers.size()) unhelpful.clear();
+  const size_t doubtful = std::ranges::count_if(peers, [&](PeerId peer) {
+    return std::ranges::count(unhelpful, peer) == 0 && answers_.at(peer).recovering;
+  });
+  if (2 * (unhelpful.size() + std::min(doubtful, old_disks)) < peers.size()) unhelpful.clear();
   return unhelpful;
 }
 

@@ -7,7 +7,8 @@
 //    If all of them have restarted, it needs the hinted servers too: the voters may have been
 //    given up for lost, and the group rescued from one of those.
 //  - Anybody else needs a majority, which is enough to be sure that it was never promoted. So a
-//    learner can replace a voter that is gone for good.
+//    learner can replace a voter that is gone for good. In a group of five, that majority must
+//    hold without one member that is recovering too, whose disk may be the second old one.
 // Their answers are enough only if the best log is sure to hold every committed entry.
 #pragma once
 
@@ -79,7 +80,7 @@ class Survey {
   bool has_answered(PeerId peer) const;
   bool excuses_a_referral(const Membership& best) const;
   std::vector<PeerId> referrals_of(const std::vector<PeerId>& peers) const;
-  std::vector<PeerId> short_of_majority(const std::vector<PeerId>& peers) const;
+  std::vector<PeerId> short_of_majority(const std::vector<PeerId>& peers, size_t old_disks) const;
 
   State* state_;
   uint64_t nonce_;

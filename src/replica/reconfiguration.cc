@@ -11,14 +11,40 @@ bool contains(std::span<const PeerId> peers, PeerId peer) {
   return std::ranges::find(peers, peer) != peers.end();
 }
 
-// The unwanted member of the learner's failure domain that has a vote or may get one back, if any.
+// The unwanted member of the learner's failure domain that has a vote or may get one back, unless
+// that domain is to have more votes than it has.
 PeerId predecessor_of(PeerId learner, const Goal& goal, const raft::Membership& membership) {
+  const auto is_near = [&](PeerId peer) {
+    return peer != learner && !goal.are_apart(peer, learner);
+  };
+  const ptrdiff_t held = std::ranges::count_if(membership.demoted, is_near) +
+                         std::ranges::count_if(membership.voters, is_near);
+  if (held <= std::ranges::count_if(goal.voters, is_near)) return kNobody;
   for (const auto* members : {&membership.demoted, &membership.voters}) {
     for (const PeerId member : *members) {
-      if (!contains(goal.voters, member) && !goal.are_apart(member, learner)) return member;
+      if (!contains(goal.voters, member) && is_near(member)) return member;
     }
   }
   return kNobody;
+}
+
+// Three voters in three domains survive the loss of any, and four do not. So the fourth waits until
+// the fifth can follow at once, unless that one is silent.
+bool awaits_a_fifth(PeerId learner, const Goal& goal, const raft::Raft& raft, Instant now) {
+  const raft::Membership& membership = raft.membership();
+  const auto neighbours_of = [&](PeerId one) {
+    return std::ranges::count_if(membership.voters, [&](PeerId other) {
+      return other != one && !goal.are_apart(one, other);
+    });
+  };
+  if (membership.voters.size() != 3 || goal.voters.size() != 5 || neighbours_of(learner) == 0 ||
+      std::ranges::any_of(membership.voters, neighbours_of)) {
+    return false;
+  }
+  return std::ranges::any_of(raft.members(now), [&](const raft::MemberStatus& other) {
+    return membership.is_learner(other.id) && contains(goal.voters, other.id) && other.live &&
+           !other.keeps_up;
+  });
 }
 
 // Takes the next step by which `learner` gets the vote of `predecessor`.
@@ -55,6 +81,7 @@ bool promote_a_learner(const Goal& goal, raft::Raft& raft, Instant now,
       if (!membership.is_learner(learner)) continue;
       const PeerId predecessor = predecessor_of(learner, goal, membership);
       if ((predecessor == raft.leader()) != succeeds_leader) continue;
+      if (predecessor == kNobody && awaits_a_fifth(learner, goal, raft, now)) continue;
       if (predecessor == kNobody ? raft.promote(learner, now)
                                  : succeed(predecessor, learner, goal, raft, now, transfer)) {
         return true;

@@ -3,9 +3,10 @@
 // A new member is a learner before it votes, and votes before any voter is removed, so the group
 // never has fewer copies than it began with or is meant to have.
 //
-// No step gives two servers of one failure domain a vote each, unless both are wanted. So every
-// quorum spans two domains, and the loss of one leaves a quorum. A demoted member counts as a voter
-// here, since any leader may give it its vote back.
+// No step gives a failure domain more votes than it is to have: one of three, or two of five. So
+// every quorum spans two domains, and the loss of one leaves a quorum, except for the moment in
+// which a group passes from three voters to five, or back. A demoted member counts as a voter here,
+// since any leader may give it its vote back.
 #pragma once
 
 #include <absl/functional/function_ref.h>

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "balance/layout.h"
+#include "raft/membership.h"
 
 namespace roamtree::home {
 
@@ -52,7 +53,7 @@ Coverage HistoryAnswers::coverage(const pb::Directory& directory, GroupId own, b
   return coverage;
 }
 
-// An entry is committed on two disks at least, unless the group has one voter. The voters are those
+// Fewer voters may be missing than a committed entry has copies. The voters are those
 // of the best log, since the directory also lists a newcomer that has nothing yet.
 bool HistoryAnswers::has_majority(const pb::Directory::Group& listed,
                                   const std::vector<PeerId>& servers, size_t silent) const {
@@ -65,12 +66,14 @@ bool HistoryAnswers::has_majority(const pb::Directory::Group& listed,
     const pb::HistoryAnswer::Replica* replica = replica_at(server, group);
     if (replica != nullptr && end_of(replica) > end_of(best)) best = replica;
   }
-  const int64_t missing = std::ranges::count_if(best->voters(), [&](uint64_t voter) {
+  const size_t voters = best->voters_size();
+  const size_t missing = std::ranges::count_if(best->voters(), [&](uint64_t voter) {
     const pb::HistoryAnswer::Replica* replica = replica_at(PeerId{voter}, group);
     return replica == nullptr || !replica->established();
   });
   // The members of a group that is being founded are not established, and have had nothing to lose.
-  return (missing <= 1 && missing < best->voters_size()) || (!listed.founded() && silent <= 1);
+  return missing < std::min(voters, raft::fewest_copies(voters)) ||
+         (!listed.founded() && silent < raft::fewest_copies(listed.members_size()));
 }
 
 }  // namespace roamtree::home

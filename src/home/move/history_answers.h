@@ -2,7 +2,8 @@
 // cover another group. They do if they must show any move that this group has committed:
 //
 //   - its leader has answered, or all its servers have; or
-//   - after a wait for those, all but one of its voters have answered from sound disks.
+//   - after a wait for those, all but one of its voters, or two of five, have answered from sound
+//     disks.
 //
 // A server whose program is too old for the question cannot be waited for. The leaders of its
 // groups are asked for their last move instead, and nothing waits for them.

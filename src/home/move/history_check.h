@@ -25,7 +25,7 @@
 // has been so again in a second round. A slice that moves between the answers of its source and its
 // target escapes the first test of its epoch, but would have to move again to escape the second.
 //
-// So one dead server stops nothing. Two dead members of another group keep a cold group waiting
+// So a dead minority stops nothing. A dead majority of another group keeps a cold group waiting
 // until one returns, the operator vouches for a disk, or that group is rescued.
 //
 // The questions go on until every server has answered or its groups' leaders have, also if the
