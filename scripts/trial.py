@@ -12,7 +12,8 @@ from systems import Roamtree, data_folder, output_of, share_cores
 # Each flag with its values.
 Flags = dict[str, list]
 
-UP_FLAGS = {"--rtt-ms", "--pace-ms", "--lend-above", "--node-bytes", "--memory-mib", "--cache-mib",
+UP_FLAGS = {"--replicas",
+            "--rtt-ms", "--pace-ms", "--lend-above", "--node-bytes", "--memory-mib", "--cache-mib",
             "--tls"}
 INDEX_FLAGS = {"--workload", "--keys", "--records", "--shape"}
 BASE_PORT = 18400

@@ -108,14 +108,14 @@ def new_fleet(tmp_path):
     """Founds one, of so many servers or of one for each dictionary of flags in a list."""
     with contextlib.ExitStack() as stack:
         def found(servers=3, flags=None, switched=False, prepare=lambda fleet: None,
-                  program=ROAMTREE):
+                  program=ROAMTREE, init_flags=()):
             board = stack.enter_context(contextlib.closing(Switchboard())) if switched else None
             fleet = Fleet(tmp_path, flags or {}, board, program)
             stack.callback(fleet.stop)
             for own_flags in [{}] * servers if isinstance(servers, int) else servers:
                 fleet.add(own_flags)
             prepare(fleet)
-            fleet.found()
+            fleet.found(*init_flags)
             return fleet
 
         yield found

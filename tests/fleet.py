@@ -152,11 +152,11 @@ class Fleet:
         self.switchboard.reroute(server.source, *server.ports)
         self.switchboard.hang_up()
 
-    def found(self):
+    def found(self, *init_flags):
         for server in self.servers:
             server.start()
         wait_until(lambda: all("Serving" in server.log() for server in self.servers))
-        self("init", "--timeout", TIMEOUT_S)
+        self("init", "--timeout", TIMEOUT_S, *init_flags)
         self.await_health()
 
     def running(self):

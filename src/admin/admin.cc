@@ -92,9 +92,9 @@ Admin::Job& Admin::begin(Done done) {
   return *job_;
 }
 
-void Admin::init(Done done) {
+void Admin::init_with(std::optional<int> replicas, Done done) {
   Job& job = begin(std::move(done));
-  job.task = init_task(job.context);
+  job.task = init_task(job.context, replicas);
 }
 
 void Admin::status(Done done) {
@@ -129,6 +129,11 @@ void Admin::reset_time(Done done) {
 void Admin::set_topology(pb::TopologySetting setting, Done done) {
   Job& job = begin(std::move(done));
   job.task = topology_task(job.context, std::move(setting));
+}
+
+void Admin::set_replicas(int replicas, Progress progress, Done done) {
+  Job& job = begin(std::move(done));
+  job.task = replicas_task(job.context, replicas, std::move(progress));
 }
 
 void Admin::receive(LinkId from, std::string_view bytes) {
@@ -178,8 +183,8 @@ Instant Admin::turn() {
   return job_ == nullptr ? kNever : now;
 }
 
-AdminResult init_cluster(const AdminSettings& settings) {
-  return run_blocking(settings, [](Admin& admin, auto done) { admin.init(done); });
+AdminResult init_cluster(const AdminSettings& settings, std::optional<int> replicas) {
+  return run_blocking(settings, [&](Admin& admin, auto done) { admin.init_with(replicas, done); });
 }
 
 AdminResult cluster_status(const AdminSettings& settings) {
@@ -208,6 +213,12 @@ AdminResult set_cluster_topology(const AdminSettings& settings,
                                  const pb::TopologySetting& setting) {
   return run_blocking(settings,
                       [&](Admin& admin, auto done) { admin.set_topology(setting, done); });
+}
+
+AdminResult set_cluster_replicas(const AdminSettings& settings, int replicas,
+                                 Admin::Progress progress) {
+  return run_blocking(
+      settings, [&](Admin& admin, auto done) { admin.set_replicas(replicas, progress, done); });
 }
 
 }  // namespace roamtree::admin

@@ -1,4 +1,5 @@
-// What an operator asks of a cluster: init, status, drain, verify, rescue, reset-time and topology.
+// What an operator asks of a cluster: init, status, drain, verify, rescue, reset-time, topology and
+// replicas.
 //
 // `Admin` is a Process, so it runs under the simulator as it does on an event loop. It does one
 // task at a time, and calls back from its turn. The functions at the end block instead.
@@ -7,6 +8,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -63,7 +65,9 @@ class Admin final : public Process {
   ~Admin() override;
 
   // Creates the cluster unless it exists. Done once every group is founded and serving.
-  void init(Done done);
+  void init(Done done) { init_with(std::nullopt, std::move(done)); }
+  // The same, but refused if the cluster exists with another number of replicas than this.
+  void init_with(std::optional<int> replicas, Done done);
   // Asks every server directly, so it needs no group to have a leader. If all that is amiss may be
   // a change of leader, it asks again, for up to two seconds.
   void status(Done done);
@@ -78,6 +82,8 @@ class Admin final : public Process {
   void reset_time(Done done);
   // Fixes what the setting names, and leaves the rest of the topology to the planner.
   void set_topology(pb::TopologySetting setting, Done done);
+  // Done once every group has so many replicas. The cluster carries on even if this task gives up.
+  void set_replicas(int replicas, Progress progress, Done done);
 
   void receive(LinkId from, std::string_view packet) override;
   void link_closed(LinkId link, bool ever_connected) override;
@@ -96,7 +102,7 @@ class Admin final : public Process {
 };
 
 // The same tasks over real sockets, each blocking until it ends. `progress` may be null.
-AdminResult init_cluster(const AdminSettings& settings);
+AdminResult init_cluster(const AdminSettings& settings, std::optional<int> replicas);
 AdminResult cluster_status(const AdminSettings& settings);
 AdminResult drain_server(const AdminSettings& settings, const std::string& address,
                          Admin::Progress progress);
@@ -104,5 +110,7 @@ AdminResult verify_cluster(const AdminSettings& settings, Admin::Progress progre
 AdminResult rescue_cluster(const AdminSettings& settings, const RescueRequest& request);
 AdminResult reset_cluster_time(const AdminSettings& settings);
 AdminResult set_cluster_topology(const AdminSettings& settings, const pb::TopologySetting& setting);
+AdminResult set_cluster_replicas(const AdminSettings& settings, int replicas,
+                                 Admin::Progress progress);
 
 }  // namespace roamtree::admin

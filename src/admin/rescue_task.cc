@@ -510,9 +510,10 @@ class RescueTask final : public AdminTask {
     }
     finish(Outcome::kDone,
            fmt::format("Revived {} groups, which may lack their latest writes. Each has ONE copy "
-                       "until it has two more machines: add them now.{}{}",
-                       survivors_.size() + salvages_.size(), describe_losses(),
-                       remind_of_lost_servers()));
+                       "until it has {} more machines: add them now.{}{}",
+                       survivors_.size() + salvages_.size(),
+                       status.replicas == balance::kUsualReplicas ? "two" : "four",
+                       describe_losses(), remind_of_lost_servers()));
   }
 
   pb::Rescue& step_for(GroupId group, const std::string& server) const {

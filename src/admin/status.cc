@@ -11,6 +11,7 @@
 #include "base/table.h"
 #include "client/outages.h"
 #include "net/lineage.h"
+#include "raft/membership.h"
 
 namespace roamtree::admin {
 namespace {
@@ -150,11 +151,12 @@ size_t ClusterStatus::Group::servers_ahead_in_quarantine() const {
   return ahead.size();
 }
 
-// What only one of several voters had was never committed, so the others may carry on without it.
+// What too few of the voters had was never committed, so the others may carry on without it.
 bool ClusterStatus::Group::needs_salvage() const {
   if (!founded || has_majority || is_opening) return false;
   const bool all_up = holders.size() == members.size() + leaving.size();
-  return servers_ahead_in_quarantine() > (voters == 1 || may_lack_commits ? 0 : 1) ||
+  return servers_ahead_in_quarantine() >=
+             (voters == 1 || may_lack_commits ? 1 : raft::fewest_copies(voters)) ||
          (best_copy.empty() && (all_up || !quarantined.empty()));
 }
 
@@ -225,7 +227,9 @@ bool ClusterStatus::serving() const {
 
 bool ClusterStatus::healthy() const {
   return serving() && all_groups_led() && under_replicated.empty() && refusing_own_date.empty() &&
-         std::ranges::all_of(groups, [](const Group& group) { return group.leaving.empty(); });
+         std::ranges::all_of(groups, [&](const Group& group) {
+           return group.leaving.empty() && std::ssize(group.members) <= replicas;
+         });
 }
 
 std::string ClusterStatus::to_json() const {
@@ -235,6 +239,7 @@ std::string ClusterStatus::to_json() const {
                {"serving", serving()},
                {"healthy", healthy()},
                {"keys", keys},
+               {"replicas", replicas},
                {"topology",
                 {{"relays", relays_of(*this)},
                  {"gap_ms", gap_ms_of(topology)},

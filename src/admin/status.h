@@ -140,6 +140,8 @@ struct ClusterStatus {
   // The latest era that any server has entered.
   Era era{};
   uint64_t keys = 0;
+  // How many replicas each group is meant to have.
+  int replicas = 3;
   std::vector<Server> servers;
   std::vector<Group> groups;
   pb::Topology topology;
@@ -147,7 +149,7 @@ struct ClusterStatus {
   std::optional<std::chrono::milliseconds> last_instant_age;
   // If the cluster is a standby, the age of the instant that it holds (cli/standby.h).
   std::optional<std::chrono::milliseconds> standby_lag;
-  // Groups with fewer than three healthy replicas.
+  // Groups with fewer healthy replicas than they are meant to have.
   std::vector<GroupId> under_replicated;
   // The keys that are not being served, according to each group's leader or, if it has none, a
   // member.
@@ -175,7 +177,7 @@ struct ClusterStatus {
   bool is_electing() const;
   // All groups are led, and there is no outage.
   bool serving() const;
-  // The cluster is serving, every group has three healthy replicas, and none is changing its
+  // The cluster is serving, every group has all its replicas healthy, and none is changing its
   // members or refusing the operator's date.
   bool healthy() const;
 

@@ -147,6 +147,7 @@ Summary::Summary(const pb::Directory& directory, const std::map<PeerId, pb::Serv
   status_.cluster = directory.cluster();
   status_.directory_version = directory.version();
   status_.feature_level = directory.feature_level();
+  status_.replicas = balance::replicas_per_group(directory);
   status_.topology = directory.topology();
   for (const pb::Directory::Server& listed : directory.servers()) {
     const auto answer = answers.find(server_id(listed.address()));

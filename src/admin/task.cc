@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "balance/layout.h"
+
 namespace roamtree::admin {
 namespace {
 
@@ -25,7 +27,8 @@ class StatusTask final : public AdminTask {
 
 class InitTask final : public AdminTask {
  public:
-  explicit InitTask(const Context& context) : AdminTask(context), heard_at_(context.clock.now()) {}
+  InitTask(const Context& context, std::optional<int> replicas)
+      : AdminTask(context), replicas_(replicas), heard_at_(context.clock.now()) {}
 
   // Asks one server at a time, since two that are asked at once must first settle which goes ahead.
   void ask() override {
@@ -36,10 +39,10 @@ class InitTask final : public AdminTask {
       founder_ = (founder_ + 1) % servers.size();
       heard_at_ = now;
     }
-    message_to(servers[founder_])
-        .mutable_init_request()
-        ->mutable_servers()
-        ->Assign(servers.begin(), servers.end());
+    pb::InitRequest& request = *message_to(servers[founder_]).mutable_init_request();
+    request.mutable_servers()->Assign(servers.begin(), servers.end());
+    // An older server with TLS would close the link on this field.
+    if (replicas_ > balance::kUsualReplicas) request.set_replicas(*replicas_);
   }
 
   void receive(PeerId /*from*/, const pb::ControlMessage& message) override {
@@ -52,6 +55,12 @@ class InitTask final : public AdminTask {
   }
 
   void surveyed(const ClusterStatus& status) override {
+    if (replicas_.value_or(status.replicas) != status.replicas) {
+      return finish(Outcome::kBadInput,
+                    fmt::format("The cluster exists with {} replicas; to change that, run "
+                                "`roamtree replicas {}`.",
+                                status.replicas, *replicas_));
+    }
     obstacle_ = status.notes.empty() ? "" : status.notes.front();
     // A founder that has yet to catch up counts as a lost disk, so one more loss could be the end.
     if (!status.all_groups_led() || (created_ && !status.under_replicated.empty())) return;
@@ -70,6 +79,7 @@ class InitTask final : public AdminTask {
   bool needs_cluster() const override { return false; }
 
  private:
+  const std::optional<int> replicas_;
   size_t founder_ = 0;
   Instant heard_at_;
   bool created_ = false;
@@ -154,8 +164,9 @@ bool AdminTask::awaits_election(const ClusterStatus& status) {
   return now < election_due_;
 }
 
-std::unique_ptr<AdminTask> init_task(const AdminTask::Context& context) {
-  return std::make_unique<InitTask>(context);
+std::unique_ptr<AdminTask> init_task(const AdminTask::Context& context,
+                                     std::optional<int> replicas) {
+  return std::make_unique<InitTask>(context, replicas);
 }
 
 std::unique_ptr<AdminTask> status_task(const AdminTask::Context& context) {

@@ -60,7 +60,8 @@ class AdminTask {
   std::optional<AdminResult> result_;
 };
 
-std::unique_ptr<AdminTask> init_task(const AdminTask::Context& context);
+std::unique_ptr<AdminTask> init_task(const AdminTask::Context& context,
+                                     std::optional<int> replicas);
 std::unique_ptr<AdminTask> status_task(const AdminTask::Context& context);
 std::unique_ptr<AdminTask> drain_task(const AdminTask::Context& context, std::string address,
                                       Admin::Progress progress);
@@ -68,6 +69,8 @@ std::unique_ptr<AdminTask> rescue_task(const AdminTask::Context& context, Rescue
 std::unique_ptr<AdminTask> reset_time_task(const AdminTask::Context& context);
 std::unique_ptr<AdminTask> topology_task(const AdminTask::Context& context,
                                          pb::TopologySetting setting);
+std::unique_ptr<AdminTask> replicas_task(const AdminTask::Context& context, int replicas,
+                                         Admin::Progress progress);
 // `engine` must take no turn once the task is gone.
 std::unique_ptr<AdminTask> verify_task(const AdminTask::Context& context, client::Engine& engine,
                                        Admin::Progress progress);

@@ -16,7 +16,7 @@
 namespace roamtree::admin {
 namespace {
 
-// Few audits run at once, because each reads a whole group on three servers.
+// Few audits run at once, because each reads a whole group on all its servers.
 const Bound kAuditsAtOnce{"audits at once", 4, /*least=*/1};
 
 class VerifyTask final : public AdminTask {

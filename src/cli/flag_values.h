@@ -36,6 +36,12 @@ auto between(Number least, Number most) {
   };
 }
 
+inline int parse_replicas(std::string_view flag, std::string_view text) {
+  const bool is_known = text == "3" || text == "5";
+  return require_known(is_known ? std::optional(text[0] - '0') : std::nullopt, flag, text,
+                       "3 or 5");
+}
+
 Duration parse_seconds(std::string_view flag, std::string_view text);
 std::chrono::milliseconds parse_ttl(std::string_view flag, std::string_view text);
 // Signed, of 64 bits, and perhaps with a plus.

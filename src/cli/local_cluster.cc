@@ -50,7 +50,10 @@ Roster updated_roster(const fs::path& directory, const UpRequest& request) {
     roster.servers.resize(kDefaultServers);
   }
   const int had = static_cast<int>(roster.servers.size());
-  const int wanted = request.servers.value_or(had);
+  const int wanted = request.servers.value_or(std::max(had, request.replicas.value_or(0)));
+  if (wanted < request.replicas) {
+    throw bad_input("{0} replicas need {0} servers; raise --servers.", *request.replicas);
+  }
   if (request.base_port.value_or(roster.base_port) != roster.base_port) {
     throw bad_input("The cluster in {} has base port {}; keep that, or use another directory.",
                     directory.string(), roster.base_port);
@@ -98,16 +101,17 @@ class LocalCluster {
     tls_ = load_tls(credentials_, Role::kOperator);
   }
 
-  // Waits for three healthy replicas of everything, so that the next failure is survived too. At
-  // the deadline it settles for a cluster that serves.
-  void bring_up(Duration timeout) {
+  // Waits until every replica is healthy, so that the next failure is survived too. At the deadline
+  // it settles for a cluster that serves. A new cluster gets `replicas`.
+  void bring_up(std::optional<int> replicas, Duration timeout) {
     const auto deadline = std::chrono::steady_clock::now() + timeout;
     ProgressLine progress;
     for (;; std::this_thread::sleep_for(kPollPeriod)) {
       start_those_down();
-      const admin::AdminResult result = ask();
+      const admin::AdminResult result = ask(replicas);
       const bool serving = result.outcome == Outcome::kDone && result.status.all_groups_led();
       for (const auto& server : result.status.servers) pages_[server.address] = server.page;
+      replicas_ = result.status.replicas;
       if (serving && is_settled(result.status)) return;
       if (std::chrono::steady_clock::now() < deadline) {
         progress.show("Waiting for the servers");
@@ -120,6 +124,13 @@ class LocalCluster {
                                   directory_.string(), cluster()));
       }
     }
+  }
+
+  void set_replicas(int replicas, Duration timeout) const {
+    if (replicas == replicas_) return;
+    const admin::AdminResult result = admin::set_cluster_replicas(
+        {.cluster = addresses_, .timeout = timeout, .tls = tls_}, replicas, nullptr);
+    if (result.outcome != Outcome::kDone) throw Failure(result.outcome, result.message);
   }
 
   std::string to_json() const {
@@ -210,12 +221,14 @@ class LocalCluster {
     throw bad_input("{} ends: {}", log_of(failed).string(), last_line_of(log_of(failed)));
   }
 
-  admin::AdminResult ask() {
+  admin::AdminResult ask(std::optional<int> replicas) {
     const admin::AdminSettings settings{
         .cluster = addresses_, .timeout = kQuestionTimeout, .tls = tls_};
     if (roster_.initialised) return admin::cluster_status(settings);
-    admin::AdminResult result = admin::init_cluster(settings);
-    roster_.initialised = result.outcome == Outcome::kDone;
+    admin::AdminResult result = admin::init_cluster(settings, replicas);
+    // An earlier `up` that was cut short may have created it with another number of replicas.
+    roster_.initialised = result.outcome == Outcome::kDone ||
+                          (result.outcome == Outcome::kBadInput && result.status.all_groups_led());
     if (roster_.initialised) roster_.write(directory_);
     return result;
   }
@@ -240,6 +253,7 @@ class LocalCluster {
   Roster roster_;
   std::vector<std::string> addresses_;
   std::map<std::string, std::string> pages_;
+  int replicas_ = 0;
   // The operator's credentials, if the cluster uses TLS.
   std::string credentials_;
   std::shared_ptr<const net::TlsContext> tls_;
@@ -263,7 +277,8 @@ void up(const UpRequest& request) {
   fs::create_directories(directory, reported_by_the_lock);
   const net::Descriptor lock = lock_roster(directory);
   LocalCluster cluster(directory, updated_roster(directory, request));
-  cluster.bring_up(request.timeout);
+  cluster.bring_up(request.replicas, request.timeout);
+  if (request.replicas) cluster.set_replicas(*request.replicas, request.timeout);
   print(request.json ? cluster.to_json() : cluster.to_text());
 }
 

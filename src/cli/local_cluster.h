@@ -18,6 +18,7 @@ namespace roamtree::cli {
 struct UpRequest {
   std::filesystem::path directory;
   std::optional<int> servers;
+  std::optional<int> replicas;
   std::optional<int> base_port;
   std::optional<int> http_port;
   // Flags for the servers that are started from now on.

@@ -28,8 +28,30 @@ admin::Admin::Progress progress_line() {
 }
 
 void add_init(CLI::App& app, ClusterFlags& cluster) {
-  cluster.add_command(app, "init", "Create a cluster from new servers",
-                      [&cluster] { report(admin::init_cluster(cluster.admin_settings())); });
+  const auto replicas = std::make_shared<std::optional<int>>();
+  CLI::App& command = cluster.add_command(
+      app, "init", "Create a cluster from new servers",
+      [&cluster, replicas] { report(admin::init_cluster(cluster.admin_settings(), *replicas)); });
+  // Five survive any two failures at once. They are off because they take two thirds more disk and
+  // memory, and some capacity. Turn them on if an outage costs more (journal/five-replicas.md).
+  add_parsed(command, "--replicas", "3|5", *replicas, parse_replicas,
+             "Copies of each key; 5 survive two failures at once (default: 3)");
+}
+
+void run_replicas(std::optional<int> replicas, const admin::AdminSettings& settings) {
+  const admin::AdminResult result =
+      replicas ? admin::set_cluster_replicas(settings, *replicas, progress_line())
+               : admin::cluster_status(settings);
+  require_done(result);
+  print_lines(replicas ? result.message : std::to_string(result.status.replicas));
+}
+
+void add_replicas(CLI::App& app, ClusterFlags& cluster) {
+  const auto replicas = std::make_shared<std::optional<int>>();
+  CLI::App& command = cluster.add_command(
+      app, "replicas", "Show how many copies each key has, or change that while serving",
+      [&cluster, replicas] { run_replicas(*replicas, cluster.admin_settings()); });
+  add_parsed(command, "N", "3|5", *replicas, parse_replicas, "5 survive two failures at once");
 }
 
 void add_status(CLI::App& app, ClusterFlags& cluster) {
@@ -142,6 +164,7 @@ void add_operator_commands(CLI::App& app, ClusterFlags& cluster) {
   add_status(app, cluster);
   add_verify(app, cluster);
   add_drain(app, cluster);
+  add_replicas(app, cluster);
   add_reset_time(app, cluster);
   add_topology(app, cluster);
   add_rescue(app, cluster);

@@ -140,7 +140,9 @@ void add_up(CLI::App& app, ClusterFlags& cluster) {
              "Holds the data, the logs and these flags")
       ->required();
   add_parsed(command, "--servers", "N", request->servers, between(3, 1000),
-             "How many (default: 3)");
+             "How many (default: one for each replica)");
+  add_parsed(command, "--replicas", "3|5", request->replicas, parse_replicas,
+             "Copies of each key (default: 3)");
   add_parsed(command, "--base-port", "P", request->base_port, between(1, 65'535),
              "The first server's port (default: 7400)");
   add_parsed(command, "--http-port", "P", request->http_port, between(1, 65'535),

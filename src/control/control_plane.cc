@@ -69,6 +69,10 @@ void ControlPlane::receive(PeerId from, const pb::ControlMessage& message) {
     case pb::ControlMessage::kDrainRequest:
       *answer(from).mutable_verdict() = planner_.drain(message.drain_request().address());
       return;
+    case pb::ControlMessage::kReplicasRequest:
+      *answer(from).mutable_verdict() =
+          planner_.set_replicas(static_cast<int>(message.replicas_request().replicas()));
+      return;
     case pb::ControlMessage::kSetTopology:
       *answer(from).mutable_verdict() = planner_.fix_topology(message.set_topology());
       return;

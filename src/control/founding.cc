@@ -75,8 +75,12 @@ pb::Verdict Founding::request(const pb::InitRequest& request) {
   if (identity_.is_claimed()) {
     return verdict(pb::Verdict::PENDING, taken_by_a_cluster(settings_.address));
   }
-  if (!poll_) {
-    poll_ = Poll{.nonce = random_.next(), .began = clock_.now()};
+  const int replicas = std::max(static_cast<int>(request.replicas()), balance::kUsualReplicas);
+  if (request.replicas() != 0 && replicas != balance::kMostReplicas) {
+    return verdict(pb::Verdict::REFUSED, "A group has three replicas, unless five are asked for.");
+  }
+  if (!poll_ || poll_->replicas != replicas) {
+    poll_ = Poll{.nonce = random_.next(), .began = clock_.now(), .replicas = replicas};
     poll_->free[settings_.address] = settings_.self();
     add_participants(gossip_.join(), Reason::kListed);
     add_participants(request.servers(), Reason::kListed);
@@ -142,7 +146,7 @@ void Founding::tick() {
   }
   // With too few machines, ask everybody again: a server that has answered may since have heard
   // from more.
-  const bool too_few = count_machines() < balance::kUsualReplicas;
+  const bool too_few = count_machines() < poll_->replicas;
   for (const auto& [address, participant] : poll_->participants) {
     if (!participant.answered || too_few) ask(address, /*with_founders=*/false);
   }
@@ -190,7 +194,7 @@ pb::Verdict Founding::evaluate() const {
   const auto silent = std::ranges::count_if(gossip_.join(), [&](const auto& address) {
     return !poll_->participants.at(address).answered;
   });
-  const bool enough = machines >= balance::kUsualReplicas &&
+  const bool enough = machines >= poll_->replicas &&
                       static_cast<size_t>(silent) * 2 < std::max<size_t>(settings_.join.size(), 1);
   for (const auto& [address, participant] : poll_->participants) {
     if (participant.answered) continue;
@@ -199,11 +203,19 @@ pb::Verdict Founding::evaluate() const {
       return waiting_for(address);
     }
   }
-  if (machines < balance::kUsualReplicas) {
-    return verdict(is_early ? pb::Verdict::PENDING : pb::Verdict::REFUSED,
-                   fmt::format("A cluster needs servers on three machines, and these are on {}; "
-                               "start more with --join, or tell them apart with --machine.",
-                               machines));
+  if (machines < poll_->replicas) {
+    return verdict(
+        is_early ? pb::Verdict::PENDING : pb::Verdict::REFUSED,
+        fmt::format("A cluster needs servers on {} machines, and these are on {}; "
+                    "start more with --join, or tell them apart with --machine.",
+                    poll_->replicas == balance::kUsualReplicas ? "three" : "five", machines));
+  }
+  for (const auto& [address, server] : poll_->free) {
+    if (poll_->replicas > balance::kUsualReplicas && server.feature_level() < raw(kFiveReplicas)) {
+      return verdict(pb::Verdict::REFUSED,
+                     fmt::format("Five replicas need feature level {}; upgrade {} first.",
+                                 raw(kFiveReplicas), address));
+    }
   }
   return verdict(age < settings_.tick * kLeastTicks ? pb::Verdict::PENDING : pb::Verdict::DONE);
 }
@@ -211,9 +223,10 @@ pb::Verdict Founding::evaluate() const {
 void Founding::found() {
   std::vector<pb::Directory::Server> servers;
   for (auto& [address, server] : poll_->free) servers.push_back(std::move(server));
+  const int replicas = poll_->replicas;
   poll_.reset();
   gossip_.adopt(balance::found_cluster(random_.nonzero(), std::move(servers),
-                                       settings_.placement.groups_per_server));
+                                       settings_.placement.groups_per_server, replicas));
 }
 
 }  // namespace roamtree::control

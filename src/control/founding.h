@@ -48,6 +48,7 @@ class Founding {
   struct Poll {
     uint64_t nonce = 0;
     Instant began{};
+    int replicas = 0;
     std::map<std::string, Participant> participants;
     // The servers that are in no cluster, by the address that each advertises.
     std::map<std::string, pb::Directory::Server> free;

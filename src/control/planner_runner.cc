@@ -79,6 +79,16 @@ pb::Verdict PlannerRunner::drain(const std::string& address) {
   return logged != nullptr ? planner_->drain(address, *logged) : pb::Verdict();
 }
 
+pb::Verdict PlannerRunner::set_replicas(int replicas) {
+  const pb::Directory* logged = logged_directory();
+  // A directory that is on its way may have another number.
+  if (logged == nullptr || host_.find(kTopGroup)->applied_index() < proposed_ ||
+      logged->feature_level() < raw(kFiveReplicas)) {
+    return {};
+  }
+  return planner_->set_replicas(replicas, *logged);
+}
+
 pb::Verdict PlannerRunner::fix_topology(const pb::TopologySetting& setting) {
   const pb::Directory* logged = logged_directory();
   // A directory that is on its way may have another setting.

@@ -24,6 +24,7 @@ class PlannerRunner {
   // leader of group 0 as far as it is known.
   pb::ControlMessage hear(const pb::Report& report);
   pb::Verdict drain(const std::string& address);
+  pb::Verdict set_replicas(int replicas);
   pb::Verdict fix_topology(const pb::TopologySetting& setting);
 
  private:

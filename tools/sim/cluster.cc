@@ -132,7 +132,15 @@ admin::AdminResult Cluster::administer(SimulatedAdmin::Request request) {
   return admin_.run({.cluster = addresses()}, std::move(request));
 }
 
-std::string Cluster::init() { return problem_in(administer(&admin::Admin::init)); }
+std::string Cluster::init() {
+  return problem_in(
+      administer([&](auto& admin, auto done) { admin.init_with(settings_.replicas, done); }));
+}
+
+std::string Cluster::set_replicas(int replicas) {
+  return problem_in(
+      administer([&](auto& admin, auto done) { admin.set_replicas(replicas, nullptr, done); }));
+}
 
 std::string Cluster::verify() {
   return problem_in(administer([](auto& admin, auto done) { admin.verify(nullptr, done); }));

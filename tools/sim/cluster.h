@@ -31,6 +31,8 @@ namespace roamtree::sim {
 struct ClusterSettings {
   uint64_t seed = 1;
   size_t servers = 3;
+  // What `init` asks for.
+  int replicas = balance::kUsualReplicas;
   // Servers are dealt to this many zones in turn. With zero they name none.
   size_t zones = 0;
   // So many in a row say that they share a machine.
@@ -92,8 +94,9 @@ class Cluster {
   [[nodiscard]] std::string reset_time();
   // Has the planner name this many relays, and leave the leaders where they are.
   [[nodiscard]] std::string fix_relays(uint32_t count, std::optional<Duration> gap = {});
+  [[nodiscard]] std::string set_replicas(int replicas);
   admin::ClusterStatus status();
-  // Until every group has a leader and three healthy replicas, and no outage has another cause
+  // Until every group has a leader and all its replicas healthy, and no outage has another cause
   // than those excused.
   [[nodiscard]] std::string wait_until_healthy(Duration limit = 60s,
                                                const std::set<pb::Outage::Cause>& excused = {});

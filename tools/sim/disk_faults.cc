@@ -160,9 +160,9 @@ bool rot_disk_in_use(Nemesis& nemesis) {
   SimulatedServer* server = nemesis.claim_casualty();
   if (server == nullptr) return false;
   rot(server->drive, nemesis.random);
-  nemesis.damage_is_hidden = true;
+  nemesis.hidden_damages++;
   nemesis.later([&nemesis, server] {
-    nemesis.damage_is_hidden = false;
+    nemesis.hidden_damages--;
     if (!server->running()) return;
     nemesis.crash(*server);
     nemesis.restart_later(*server);
@@ -176,7 +176,7 @@ bool forget_on_half_a_majority(Nemesis& nemesis) {
   SimulatedServer* a = nemesis.running_server();
   SimulatedServer* b = nemesis.running_server();
   SimulatedServer* c = nemesis.running_server();
-  if (nemesis.casualty() != nullptr || a == b || b == c || c == a) return false;
+  if (!nemesis.casualties().empty() || a == b || b == c || c == a) return false;
   const Duration length = 2 * nemesis.model.raft().election_max + nemesis.draw_length() / 4;
   nemesis.isolate_for(length, {&c->host()});
   nemesis.after(length, [&nemesis, a, b, backup = b->drive] {
@@ -204,7 +204,7 @@ bool forget_on_half_a_majority(Nemesis& nemesis) {
 bool forget_while_another_is_demoted(Nemesis& nemesis) {
   SimulatedServer* b = nemesis.running_server();
   SimulatedServer* c = nemesis.running_server();
-  if (nemesis.casualty() != nullptr || b == c) return false;
+  if (!nemesis.casualties().empty() || b == c) return false;
   const raft::Settings& raft = nemesis.model.raft();
   const Duration length = raft.demote_after + nemesis.random.between(0s, 2 * raft.election_max);
   nemesis.crash(*c);

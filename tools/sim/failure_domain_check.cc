@@ -34,17 +34,28 @@ void FailureDomainCheck::note_zones(const pb::Directory& directory) {
   for (const pb::Directory::Server& server : directory.servers()) {
     if (!server.draining()) zones.insert(server.zone());
   }
-  if (std::ssize(zones) < balance::replicas_per_group(directory)) zones_count_ = false;
+  if (std::ssize(zones) < balance::kUsualReplicas) zones_count_ = false;
+  if (balance::replicas_per_group(directory) == balance::kUsualReplicas) return;
+  has_had_five_ = true;
+  zones_count_ &= balance::has_zones_for(directory, balance::kMostReplicas);
 }
 
 void FailureDomainCheck::look_at(SimulatedServer& server) {
   note_zones(server.process().directory().get());
   if (!finding_.empty() || (server.settings.control_plane.machine.empty() && !zones_count_)) return;
   for (const replica::Replica* replica : server.process().replicas().replicas()) {
-    const std::vector<PeerId>& voters = replica->members();
-    if (!replica->leads() || voters.size() == 1) continue;
+    if (!replica->leads() || replica->members().size() == 1) continue;
+    std::vector<PeerId> voters = replica->members();
+    if (voters.size() > balance::kUsualReplicas) {
+      // Two that share a vote count once.
+      const raft::Membership committed = replica->status().membership;
+      if (std::ranges::count(voters, committed.outgoing) != 0)
+        std::erase(voters, committed.incoming);
+    }
     std::string holder = holder_of_quorum(voters, &control::ControlSettings::machine, cluster_);
-    if (holder.empty() && zones_count_) {
+    // Two members of one zone are a quorum of the three that a dark zone leaves of five.
+    const bool may_be_reduced = has_had_five_ && voters.size() <= balance::kUsualReplicas;
+    if (holder.empty() && zones_count_ && !may_be_reduced) {
       holder = holder_of_quorum(voters, &control::ControlSettings::zone, cluster_);
     }
     if (holder.empty()) continue;

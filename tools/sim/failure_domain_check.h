@@ -25,6 +25,7 @@ class FailureDomainCheck {
   uint64_t directory_version_ = 0;
   // Once a directory has had fewer than three zones to choose from, replicas may share one.
   bool zones_count_ = true;
+  bool has_had_five_ = false;
   std::string finding_;
 };
 

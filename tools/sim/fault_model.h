@@ -30,6 +30,8 @@ struct FaultModel {
   // An operator changes the topology about this often, to at most so many relays. Zero for never.
   Duration mean_topology_gap{};
   uint32_t most_relays = 0;
+  // The most replicas that a group is ever to have. The operator keeps enough machines for that.
+  int most_replicas = balance::kUsualReplicas;
 
   // The network usually, and during a storm.
   NetworkConditions calm;

@@ -22,5 +22,7 @@ Faults all_faults();
 // Those that only some kinds of run have (run_kinds.h).
 Faults special_faults();
 Faults jump_faults();
+// For clusters that have five replicas, or may get them.
+Faults double_faults();
 
 }  // namespace roamtree::sim

@@ -14,4 +14,10 @@ using LastingFault = void (*)(Cluster& cluster, SimulatedServer& victim, Simulat
 
 std::map<std::string, LastingFault> lasting_faults();
 
+// For five replicas. Both servers get one of those faults at once, or restart with any disk.
+void strike_both(Cluster& cluster, SimulatedServer& victim, SimulatedServer& other);
+// The victim's zone goes dark, and a server elsewhere gets such a fault once its groups have had
+// the time that docs/guarantees.md names.
+void darken_zone_and_strike(Cluster& cluster, SimulatedServer& victim, SimulatedServer& other);
+
 }  // namespace roamtree::sim

@@ -6,11 +6,12 @@
 namespace roamtree::sim {
 namespace {
 
-constexpr size_t kMostServers = 9;
+constexpr int kMostSpareServers = 6;
 constexpr Duration kLongestAmbush = 1s;
 
 bool may_add_server(Nemesis& nemesis) {
-  return nemesis.strandings == 0 && nemesis.cluster.servers().size() < kMostServers;
+  return nemesis.strandings == 0 &&
+         std::ssize(nemesis.cluster.servers()) < nemesis.model.most_replicas + kMostSpareServers;
 }
 
 bool pause(Nemesis& nemesis) {
@@ -117,7 +118,7 @@ bool add_server(Nemesis& nemesis) {
 bool drain_server(Nemesis& nemesis) {
   if (!may_add_server(nemesis)) return false;
   SimulatedServer* server = nemesis.running_server();
-  return server != nullptr && server != nemesis.casualty() &&
+  return server != nullptr && std::ranges::count(nemesis.casualties(), server) == 0 &&
          nemesis.simulated_operator.begin_drain(*server);
 }
 
@@ -163,7 +164,7 @@ void end_twins(Nemesis& nemesis, SimulatedServer& twin, SimulatedServer& replace
   if (nemesis.random.chance(0.5)) twin.drive = replacement.drive;
   nemesis.cluster.world().fabric.give_address_to(twin.host());
   nemesis.cluster.world().fabric.let_twins_dial_out(false);
-  nemesis.damage_is_hidden = false;
+  nemesis.hidden_damages--;
   nemesis.simulated_operator.restart(twin);
 }
 
@@ -172,7 +173,7 @@ void end_twins(Nemesis& nemesis, SimulatedServer& twin, SimulatedServer& replace
 bool replace_and_wake(Nemesis& nemesis) {
   SimulatedServer* twin = nemesis.strandings == 0 ? nemesis.claim_casualty() : nullptr;
   if (twin == nullptr) return false;
-  nemesis.damage_is_hidden = true;
+  nemesis.hidden_damages++;
   if (nemesis.random.chance(0.5)) twin->host().pause();
   SimulatedServer& replacement =
       nemesis.cluster.replace(*twin, draw_replacement_drive(nemesis, *twin));

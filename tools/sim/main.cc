@@ -72,6 +72,8 @@ void add_flags(CLI::App& app, Options& options) {
       {"skip-new-sibling-in-scan", Bug::kSkipNewSiblingInScan},
       {"ignore-lease-end", Bug::kIgnoreLeaseEnd},
       {"trust-lease", Bug::kTrustLease},
+      {"take-two-for-a-majority", Bug::kTakeTwoForAMajority},
+      {"believe-one-witness", Bug::kBelieveOneWitness},
       {"believe-any-witness", Bug::kBelieveAnyWitness},
       {"believe-earlier-witness", Bug::kBelieveEarlierWitness},
       {"ignore-witness-clock", Bug::kIgnoreWitnessClock},

@@ -81,13 +81,15 @@ void Nemesis::strike() {
   });
 }
 
-void Nemesis::strike_with(const std::string& name) {
+bool Nemesis::strike_with(const std::string& name) {
   Faults faults = all_faults();
   faults.merge(special_faults());
   faults.merge(jump_faults());
-  if (!faults.at(name)(*this)) return;
+  faults.merge(double_faults());
+  if (!faults.at(name)(*this)) return false;
   spdlog::info("FAULT: {}", name);
   struck_[name]++;
+  return true;
 }
 
 void Nemesis::force_move() {
@@ -200,16 +202,18 @@ SimulatedServer* Nemesis::claim_casualty() {
 }
 
 bool Nemesis::claim_casualty(SimulatedServer& server) {
-  if (casualty_ != nullptr) return false;
+  if (!casualties_.empty() && !may_be_second_casualty(server)) return false;
   // Read now: what the server knows of its own groups is about to be lost.
   for (const pb::Directory::Group& group : cluster.directory().groups()) {
     // The planner may have given a replica to a lost server before it noticed the loss.
     for (const SimulatedServer& other : cluster.servers()) {
+      if (std::ranges::count(casualties_, &other) != 0) continue;
       if (simulated_operator.is_gone(other) && names(group, other.id())) return false;
     }
   }
   // A bad sector that did no harm at one start may cost entries at the next, and be a second fault.
   for (SimulatedServer& other : cluster.servers()) {
+    if (std::ranges::count(casualties_, &other) != 0) continue;
     for (auto& [id, file] : other.drive.log) {
       if (file.unreadable.empty() || &other == &server) continue;
       if (!has_recovered(other)) return false;
@@ -217,18 +221,40 @@ bool Nemesis::claim_casualty(SimulatedServer& server) {
     }
   }
   spdlog::info("{} is the casualty", server.address());
-  casualty_ = &server;
+  if (!casualties_.empty()) simulated_operator.distrust({casualties_.front()->id(), server.id()});
+  casualties_.push_back(&server);
   simulated_operator.note_change_of_disk(server);
   return true;
 }
 
-void Nemesis::review_casualty() {
-  if (casualty_ == nullptr || damage_is_hidden) return;
-  // The other servers of its machine may have lost their disks with it.
-  for (SimulatedServer& server : cluster.servers()) {
-    if (server.machine() == casualty_->machine() && !has_recovered(server)) return;
+// Every other member must know that its group has five votes.
+bool Nemesis::may_be_second_casualty(const SimulatedServer& server) {
+  if (model.most_replicas == balance::kUsualReplicas) return false;
+  const SimulatedServer& first = *casualties_.front();
+  if (casualties_.size() > 1 || &first == &server) return false;
+  // Further faults could leave the two as a quorum before either has noticed anything.
+  if (hidden_damages > 0 && !model.faults.empty()) return false;
+  for (const pb::Directory::Group& group : cluster.directory().groups()) {
+    for (const PeerId member : balance::members_of(group)) {
+      if (member == first.id()) continue;
+      const auto status = cluster.server(member).status_of(GroupId{group.id()});
+      if (!status || status->role == raft::Role::kRecovering) return false;
+      if (status->membership.fewest_copies() == raft::kFewestVoters) return false;
+    }
   }
-  casualty_ = nullptr;
+  struck_["second casualty"]++;
+  return true;
+}
+
+void Nemesis::review_casualty() {
+  if (hidden_damages > 0) return;
+  std::erase_if(casualties_, [&](const SimulatedServer* casualty) {
+    // The other servers of its machine may have lost their disks with it.
+    return std::ranges::all_of(cluster.servers(), [&](SimulatedServer& server) {
+      return server.machine() != casualty->machine() || has_recovered(server);
+    });
+  });
+  if (casualties_.empty()) simulated_operator.distrust({});
 }
 
 bool Nemesis::has_recovered(SimulatedServer& server) {

@@ -2,8 +2,8 @@
 //
 // It stays within the promises. An acknowledged write is on two disks, so only one server at a time
 // is the *casualty*, whose disk is old, empty, damaged or gone. That lasts until every group which
-// names the server, or has a replica on it, has caught it up or let it go. All other faults strike
-// freely.
+// names the server, or has a replica on it, has caught it up or let it go. While every group has
+// five voters, there may be a second. All other faults strike freely.
 #pragma once
 
 #include <map>
@@ -30,9 +30,11 @@ class Nemesis {
   // Before `start`, for the moments in which the cluster is created.
   void harass_founders();
   void start();
-  void strike_with(const std::string& name);
+  // Returns false if that fault cannot strike now.
+  bool strike_with(const std::string& name);
   // Undoes every fault but the loss of a server and the drift of clocks.
   void stop();
+  bool has_undone_all() const { return undos_.empty(); }
   bool stopped() const { return stopped_; }
   const Counts& struck() const { return struck_; }
 
@@ -54,13 +56,13 @@ class Nemesis {
   void crash(SimulatedServer& server);
   void restart_later(SimulatedServer& server);
 
-  // Both fail if there is a casualty already, or a group names a server that is gone. The first
-  // takes any running server.
+  // Both fail if there may be no further casualty, or a group names a server that is gone. The
+  // first takes any running server.
   SimulatedServer* claim_casualty();
   bool claim_casualty(SimulatedServer& server);
-  // Lets the casualty go if its time is over. Done before each fault.
+  // Lets the casualties go whose time is over. Done before each fault.
   void review_casualty();
-  const SimulatedServer* casualty() const { return casualty_; }
+  const std::vector<SimulatedServer*>& casualties() const { return casualties_; }
   // Its drive as it was some seconds ago; empty if it was never backed up.
   const store::Drive& backup_of(const SimulatedServer& server) { return backups_[server.id()]; }
 
@@ -71,8 +73,8 @@ class Nemesis {
   Random random;
   // While a client is stranded no server is added, since it would not be cut off from the newcomer.
   int strandings = 0;
-  // The casualty's server may look well, and not have read its damage yet.
-  bool damage_is_hidden = false;
+  // So many casualties may look well, and not have read their damage yet.
+  int hidden_damages = 0;
   // Each server's drive as it was just after a rescue, if there has been one.
   std::map<PeerId, store::Drive> drives_after_rescue;
   // The one server besides the first whose wall clock may go wild on its own.
@@ -87,13 +89,14 @@ class Nemesis {
   void lag_paths();
   void back_up();
   bool has_recovered(SimulatedServer& server);
+  bool may_be_second_casualty(const SimulatedServer& server);
 
   Scheduler& scheduler_;
   bool stopped_ = false;
   Counts struck_;
   std::map<uint64_t, Task> undos_;
   uint64_t undos_made_ = 0;
-  SimulatedServer* casualty_ = nullptr;
+  std::vector<SimulatedServer*> casualties_;
   std::map<PeerId, store::Drive> backups_;
   std::optional<SimulatedAdmin> topology_admin_;
 };

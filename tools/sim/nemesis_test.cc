@@ -31,7 +31,7 @@ TEST_F(Casualty, NoneIsTakenWhileAGroupNamesALostServerWhoseTimeHadEnded) {
   SimulatedServer& lost = cluster.add_server();
   ASSERT_TRUE(nemesis.claim_casualty(lost));
   nemesis.review_casualty();
-  ASSERT_EQ(nemesis.casualty(), nullptr);
+  ASSERT_TRUE(nemesis.casualties().empty());
   ASSERT_TRUE(cluster.wait_until([&] { return is_named(lost); }));
   lost.cut_power();
   simulated_operator.write_off(lost);
@@ -61,12 +61,12 @@ TEST_F(Casualty, LastsWhileAnOldDiskHoldsAReplicaThatHasMovedAway) {
   cluster.wait(10s);
   ASSERT_TRUE(restored.status_of(kFirstGroup).has_value());
   nemesis.review_casualty();
-  EXPECT_EQ(nemesis.casualty(), &restored);
+  EXPECT_EQ(nemesis.casualties(), std::vector{&restored});
 
   guidance.disarm();
   cluster.wait(30s);
   nemesis.review_casualty();
-  EXPECT_EQ(nemesis.casualty(), nullptr);
+  EXPECT_TRUE(nemesis.casualties().empty());
 }
 
 }  // namespace

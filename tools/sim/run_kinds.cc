@@ -99,6 +99,27 @@ void slow_one_clock(FaultModel& model) {
   model.workload.longest_ttl += 1s;
 }
 
+void allow_five_replicas(FaultModel& model, const RunKind& kind) {
+  model.most_replicas = balance::kMostReplicas;
+  model.cluster.servers += balance::kMostReplicas - balance::kUsualReplicas;
+  if (kind.replicas == RunKind::kFive || model.cluster.seed % 2 == 0) {
+    model.cluster.replicas = balance::kMostReplicas;
+  }
+  if (kind.lasting_fault == darken_zone_and_strike) {
+    model.cluster.zones = 3;
+    // The promised time is that of the usual timers.
+    model.cluster.server.replica.raft = {};
+  }
+  if (kind.family != RunKind::kPassingFaults) return;
+  model.faults.insert(model.faults.end(),
+                      {"two disks rolled back while the third copy is down",
+                       "a home and a follower are cut off", "power cut to a zone"});
+  if (kind.replicas == RunKind::kChanging) {
+    model.faults.insert(model.faults.end(), model.faults.size() / 4 + 1,
+                        "number of replicas changed");
+  }
+}
+
 }  // namespace
 
 std::map<std::string, RunKind> run_kinds() {
@@ -115,12 +136,20 @@ std::map<std::string, RunKind> run_kinds() {
   for (const auto& [name, fault] : lasting_faults()) {
     kinds["lasting-" + name] = {RunKind::kLastingFault, fault};
   }
+  kinds["five-replicas"] = {.replicas = RunKind::kFive};
+  kinds["changing-replicas"] = {.replicas = RunKind::kChanging};
+  kinds["five-pairs"] = {.family = RunKind::kPairsOfFaults, .replicas = RunKind::kFive};
+  kinds["five-lasting-pair"] = {RunKind::kLastingFault, strike_both, RunKind::kFive};
+  kinds["five-zone-and-one"] = {RunKind::kLastingFault, darken_zone_and_strike, RunKind::kFive};
+  kinds["five-wrong-clocks"] = {.family = RunKind::kWrongClocks, .replicas = RunKind::kFive};
+  kinds["five-after-a-rescue"] = {.family = RunKind::kAfterARescue, .replicas = RunKind::kFive};
   return kinds;
 }
 
 FaultModel draw_model(uint64_t seed, const RunKind& kind) {
   FaultModel model = FaultModel::draw(seed);
-  if (kind.family == RunKind::kLastingFault) {
+  if (kind.replicas != RunKind::kThree) allow_five_replicas(model, kind);
+  if (kind.family == RunKind::kLastingFault || kind.family == RunKind::kPairsOfFaults) {
     leave_one_fault(model);
     return model;
   }

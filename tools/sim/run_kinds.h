@@ -40,10 +40,14 @@ struct RunKind {
     // may
     // end early.
     kWrongClocks,
+    // Two faults strike a healthy cluster at once, again and again. No operator ends a wait.
+    kPairsOfFaults,
   };
+  enum Replicas { kThree, kFive, kChanging };
 
   Family family = kPassingFaults;
   LastingFault lasting_fault = nullptr;
+  Replicas replicas = kThree;
 
   // Whether a group may rightly stop until the operator rescues it.
   bool may_need_a_rescue() const {

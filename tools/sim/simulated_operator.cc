@@ -22,8 +22,8 @@ bool has_recovered(const replica::Host& host) {
 
 }  // namespace
 
-SimulatedOperator::SimulatedOperator(Cluster& cluster)
-    : cluster_(cluster), admin_(cluster.world(), "repairer") {
+SimulatedOperator::SimulatedOperator(Cluster& cluster, int most_replicas)
+    : cluster_(cluster), most_replicas_(most_replicas), admin_(cluster.world(), "repairer") {
   look_for_hopeless_waits();
 }
 
@@ -42,6 +42,15 @@ bool SimulatedOperator::begin_drain(SimulatedServer& server) {
   return true;
 }
 
+void SimulatedOperator::ask_for_replicas(int replicas) {
+  spdlog::info("The operator asks for {} replicas", replicas);
+  if (!resizer_) resizer_.emplace(cluster_.world(), "resizer");
+  resizer_->begin(
+      {.cluster = cluster_.addresses()},
+      [replicas](auto& admin, auto done) { admin.set_replicas(replicas, nullptr, done); },
+      [](const admin::AdminResult& result) { spdlog::info("{}", result.message); });
+}
+
 void SimulatedOperator::write_off(SimulatedServer& server) {
   if (&server != draining_) make_room_for_leaving(server);
   gone_.emplace(server.id(), cluster_.now());
@@ -50,15 +59,14 @@ void SimulatedOperator::write_off(SimulatedServer& server) {
 void SimulatedOperator::make_room_for_leaving(const SimulatedServer& server) {
   const std::string& zone = server.settings.control_plane.zone;
   std::set<std::string> staying;
-  bool zone_survives = false;
+  int in_zone = 0;
   for (const SimulatedServer& other : cluster_.servers()) {
     if (&other == &server || &other == draining_ || is_gone(other)) continue;
     staying.insert(other.machine());
-    zone_survives = zone_survives || other.settings.control_plane.zone == zone;
+    if (other.settings.control_plane.zone == zone) in_zone++;
   }
-  while (std::ssize(staying) < balance::kUsualReplicas || !zone_survives) {
+  for (; std::ssize(staying) < most_replicas_ || in_zone < most_replicas_ / 2; in_zone++) {
     staying.insert(cluster_.add_server(zone).machine());
-    zone_survives = true;
   }
 }
 
@@ -78,6 +86,7 @@ void SimulatedOperator::ask_for_drain() {
 }
 
 void SimulatedOperator::look_for_hopeless_waits() {
+  if (!is_watching_) return;
   if (!gone_.empty()) {
     const pb::Directory directory = cluster_.directory();
     for (const pb::Directory::Group& group : directory.groups()) review(group);
@@ -197,7 +206,7 @@ bool SimulatedOperator::token_is_enough(SimulatedServer& server, GroupId group) 
 // that was never founded, and for a server that the directory has taken out. So must a wait for one
 // that the group has demoted, unless all the voters have restarted.
 bool SimulatedOperator::waits_for_lost_member(SimulatedServer& server) {
-  if (gone_.empty() || server.trusts_disk()) return false;
+  if (gone_.empty() || server.trusts_disk() || distrusted_.contains(server.id())) return false;
   for (const pb::Directory::Group& group : cluster_.directory().groups()) {
     if (!group.founded()) continue;
     for (const PeerId awaited : server.waiting_for(GroupId{group.id()})) {

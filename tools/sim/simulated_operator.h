@@ -20,12 +20,14 @@ namespace roamtree::sim {
 
 class SimulatedOperator {
  public:
-  explicit SimulatedOperator(Cluster& cluster);
+  explicit SimulatedOperator(Cluster& cluster, int most_replicas = balance::kUsualReplicas);
 
   // Does nothing if the server is running or gone.
   void restart(SimulatedServer& server);
   // One at a time. The server is switched off for good once the cluster says that it holds nothing.
   bool begin_drain(SimulatedServer& server);
+  // Asks for this many replicas, in place of any earlier request.
+  void ask_for_replicas(int replicas);
   // The server is down and will never return.
   void write_off(SimulatedServer& server);
   // The server's disk is about to be replaced, damaged or set back, or to get a twin.
@@ -33,6 +35,11 @@ class SimulatedOperator {
     had_another_disk_.insert(server.id());
     may_be_old_.insert(server.id());
   }
+  // From now on no wait is ended.
+  void stop_watching() { is_watching_ = false; }
+  // Two servers have bad disks together. Either may wait for the other, and nobody would vouch for
+  // it.
+  void distrust(std::set<PeerId> servers) { distrusted_ = std::move(servers); }
 
   bool is_gone(const SimulatedServer& server) const { return gone_.contains(server.id()); }
   // Null if no drain is under way.
@@ -55,12 +62,15 @@ class SimulatedOperator {
   bool waits_for_lost_member(SimulatedServer& server);
 
   Cluster& cluster_;
+  const int most_replicas_;
   SimulatedAdmin admin_;
+  std::optional<SimulatedAdmin> resizer_;
   // Asks for the status, which `admin_` cannot do without giving up a drain.
   std::optional<SimulatedAdmin> inquirer_;
   std::set<PeerId> had_another_disk_;
   // Those of them that have not caught up since.
   std::set<PeerId> may_be_old_;
+  std::set<PeerId> distrusted_;
   // When each server went for good.
   std::map<PeerId, Instant> gone_;
   SimulatedServer* draining_ = nullptr;
@@ -73,6 +83,7 @@ class SimulatedOperator {
   // Lost servers that these groups were seen to have demoted, so that nobody should wait for them.
   // Each with an entry by which the demotion was committed.
   std::map<std::pair<GroupId, PeerId>, replica::LogIndex> demoted_;
+  bool is_watching_ = true;
   uint64_t disks_trusted_ = 0;
   uint64_t addresses_reused_ = 0;
   uint64_t superseded_restarts_ = 0;

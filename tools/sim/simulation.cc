@@ -11,6 +11,7 @@
 #include "check/checker.h"
 #include "check/history_file.h"
 #include "sim/failure_domain_check.h"
+#include "sim/fault_pairs.h"
 #include "sim/nemesis.h"
 #include "sim/simulated_backup.h"
 #include "sim/small_bounds.h"
@@ -24,7 +25,7 @@ namespace {
 using check::Call;
 using check::Kind;
 
-// From the end of the faults to three replicas everywhere. Several times the slowest repair drawn.
+// From the end of the faults to all replicas healthy. Several times the slowest repair drawn.
 constexpr Duration kRecoveryLimit = 120s;
 // For each call to a cluster that has recovered.
 constexpr Duration kCallLimit = 10s;
@@ -68,7 +69,7 @@ class Simulation {
         workload_(cluster_, model_.workload),
         watchers_(cluster_, workload_.keys(), seed),
         backup_(cluster_, seed),
-        simulated_operator_(cluster_),
+        simulated_operator_(cluster_, model_.most_replicas),
         nemesis_(model_, cluster_, workload_, simulated_operator_) {}
 
   Report run() {
@@ -132,7 +133,7 @@ class Simulation {
                                 &S::read_everything,  &S::check_promises, &S::outlast_holds,
                                 &S::write_everything, &S::verify};
     if (kind_.family == RunKind::kAfterARescue) {
-      usual.insert(usual.begin() + 1, {&S::lose_two_servers, &S::recover});
+      usual.insert(usual.begin() + 1, {&S::lose_a_majority, &S::recover});
     }
     return usual;
   }
@@ -172,11 +173,16 @@ class Simulation {
     watchers_.start();
     backup_.start(workload_.keys());
     nemesis_.start();
-    cluster_.wait(model_.length);
+    std::string failure;
+    if (kind_.family == RunKind::kPairsOfFaults) {
+      failure = strike_in_pairs(nemesis_);
+    } else {
+      cluster_.wait(model_.length);
+    }
     nemesis_.stop();
     workload_.stop();
     spdlog::info("The faults have stopped");
-    return "";
+    return failure;
   }
 
   void in_first_half(Task task) {
@@ -258,18 +264,21 @@ class Simulation {
   }
 
   // Nothing has been written yet, so the rescue has nothing to lose.
-  std::string give_up(SimulatedServer& one, SimulatedServer& other) {
-    nemesis_.crash(one);
-    nemesis_.crash(other);
+  std::string give_up_a_majority(const std::vector<SimulatedServer*>& members) {
+    std::vector<std::string> lost;
+    for (SimulatedServer* server : std::span(members).first(members.size() / 2 + 1)) {
+      nemesis_.crash(*server);
+      lost.push_back(server->address());
+    }
     cluster_.heal();
     cluster_.wait(2 * model_.raft().election_max);
-    return rescue({one.address(), other.address()});
+    return rescue(std::move(lost));
   }
 
-  std::string lose_two_servers() {
+  std::string lose_a_majority() {
     if (std::string failure = settle(); !failure.empty()) return failure;
     const std::vector<SimulatedServer*> members = draw_members();
-    std::string failure = give_up(*members[0], *members[1]);
+    std::string failure = give_up_a_majority(members);
     for (SimulatedServer& server : cluster_.servers()) {
       nemesis_.drives_after_rescue[server.id()] = server.drive;
       if (!server.running()) server.drive = {};
@@ -288,7 +297,7 @@ class Simulation {
       cluster_.isolate({&members[2]->host()});
       cluster_.wait(raft.demote_after + random.between(0s, 3 * raft.election_max));
     }
-    if (std::string failure = give_up(*members[0], *members[1]); !failure.empty()) return failure;
+    if (std::string failure = give_up_a_majority(members); !failure.empty()) return failure;
     in_first_half([&] {
       nemesis_.isolate_for(
           4 * raft.election_max + nemesis_.draw_length(),
