@@ -163,8 +163,7 @@ void Planner::record_progress(pb::Directory& next) const {
     if (led == nullptr) continue;
     // A new group counts as founded only once all its members have caught up. Until then losing one
     // could stop the group for good, so the planner stays free to drop it.
-    if (GroupId{group.id()} <= kFirstGroup ||
-        led->report.in_step_size() >= replicas_per_group(next)) {
+    if (GroupId{group.id()} <= kFirstGroup || led->report.in_step_size() >= group.members_size()) {
       group.set_founded(true);
     }
     // A leader with an older directory may be steering toward other members than these.

@@ -1,0 +1,49 @@
+# Five replicas
+
+**Decision.** Recovery keeps its protocol, and states its rules by one number: the *fewest copies* of a commit, which is two for three or four votes, and three for five or six.
+Fewer disks than that may be old or empty at once. A recovering voter still asks every other voter, and demotion is still what spares it the wait for a dead one.
+Two silent members are both demoted, which leaves an ordinary group of three. So five survive any two failures at once, and a zone and then one more.
+No message or log entry of Raft changed, and for groups of up to four votes every rule is what it was.
+The price: a power cut from which one server does not return still needs `--trust-disk`, and while a zone is dark a write may be on two disks of one zone.
+
+## The problem
+
+With three copies, 1.7% of the pairs among 120 servers stop some keys. Raft itself takes any size, but [recovery](old-disks.md) used the constant 2 both for the fewest voters and for the copies of a commit,
+and its arguments assumed one bad disk at a time.
+
+## The rules, restated
+
+| Rule | For three | For any size | What the model finds without it |
+|---|---|---|---|
+| When a group may lack commits, and stops | Two disks are known to have lost entries | As many as the fewest copies | Three empty disks lose a write. With the old constant, five stopped needlessly after two |
+| Whom a learner must hear | A majority | A majority, without counting up to (fewest copies − 2) members that are recovering | **A loss.** A sixth member forgets that it was promoted, and hears so from a second old disk and two laggards |
+| Whom a voter must hear | Every other voter | The same | Excusing one of five loses a write with only *one* old disk |
+| How far demotion goes | To two voters | The same | |
+
+**The fewest copies are not the quorum.** Four voters have a quorum of three. But a removal binds as soon as it is in a log, so two of them can append one, and then commit by themselves.
+That was the first guess, and `Five.TwoOfFourVotersCanCommitByThemselves` keeps its counterexample. So the number is the quorum after one more removal, and a member in transit counts as a vote.
+
+The other rules that mention two needed no change. One excused referral and one unsynced answer only make a replica wait longer in a larger group, and with at most two failures a group of five has a leader, whose answer excuses all referrals.
+
+## Options that were refused
+
+| Option | Why not |
+|---|---|
+| Let a recovering voter do without one of four others, which would end the wait after a power cut | The silent one may be a leader that still counts the forgotten acknowledgement, or a candidate with the forgotten vote. It would take a new fence, and would give up the second old disk |
+| Never demote below four voters, so that every commit has three copies | A zone and then one more server would stop the group, and a restart beside two dead members would wait |
+| Never demote below three | A restart after a third death would wait, where a group of three carries on |
+| Put the intended size in the membership | An old disk would not know it. The votes say all that the rules need |
+
+## What else assumed three
+
+- **Demotion looked only at the voter that had been silent longest.** If that one was merely cut from the leader, the others defended it for ever, and a dead one was never demoted. A defended suspect now gives way to the next.
+- **A hand-over restarted the count of silence** between two demotions, which can take a group past the 5 s that is promised. A leader of over three voters now keeps its group for up to 4 s while one of them is silent.
+- **Time.** A hold is dated by one majority and ended by another, and any two share a member. After two demotions that is false: two of the three that are left may both have been ahead, unheard. All three now count until they have been anchored anew, which takes one round trip.
+- **Four voters over three zones are worse than three,** since the zone of two is half of them. So the planner names both newcomers at once, and the first is promoted only when the second has caught up too.
+- **A newcomer shared the vote of any unwanted member in its zone.** A zone may now be meant to have two, so it does so only if the zone has all its votes.
+- **The check after a cold start** did without one member of another group, and `status` took two damaged copies for a lost group. Both go by the fewest copies now.
+- Witnesses, spares, the confirmation of reads, a clean stop and the test for room on disks already counted quorums. A relay that is a follower can no longer confirm a read alone, so while packets are dear the home does.
+
+## Evidence
+
+RESULTS
