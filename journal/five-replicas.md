@@ -46,4 +46,16 @@ The other rules that mention two needed no change. One excused referral and one 
 
 ## Evidence
 
-RESULTS
+The model now has six servers. A second disk may go back unnoticed once all sound voters know of a membership in which two are no quorum. Followers are alike, so most scopes name the two whose disks may be lost, each to any age.
+
+| Safe, with five voters and two old or empty disks | States |
+|---|---|
+| A write, any two disks, slow syncs | 10,930,723 |
+| An election | 8,152,850 |
+| A restart token | 3,588,926 |
+| A demotion; with the demoted member's disk among them | 1,289,540; 2,561,473 |
+| A twin | 2,443,180 |
+| Both disks from when the group had three voters | 1,678,366 |
+
+One of the first 800 seeds was *undecided*: a load overlapped a `delete-range` of 400 keys, and the checker gave up. Without the 16 loaded rows that nobody saw, it found an order in 0.09 s.
+Two of the simulator's first failures were its own. Its operator vouched for a disk after 2 to 3 s, before a demotion could end the wait, so `five-pairs` now has no operator at all. And the 5 s after a zone's loss were held against timers three times as slow as the usual ones.
