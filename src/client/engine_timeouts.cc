@@ -55,7 +55,8 @@ bool Engine::extend_if_in_transit(PendingCall& pending) {
 void Engine::blame(const PendingCall::Destination& to, bool has_failed_before) {
   if (transport_.silence_of(to.server) > settings_.attempt_timeout / 2) {
     directory_.suspect(to.server);
-  } else if (has_failed_before) {
+  } else if (has_failed_before && !to.is_relay) {
+    // What a relay has lost says nothing of the home, which the next attempt may try directly.
     directory_.pass_over(to.group, to.home);
   }
 }
