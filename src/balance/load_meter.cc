@@ -15,21 +15,34 @@ using flow::Work;
 constexpr size_t kMostSamples = 640;
 constexpr size_t kLatestSamples = 128;
 // No continuation is believed to stand for more calls.
-constexpr uint32_t kMostDemand = 64;
+constexpr uint32_t kMostDemand = 512;
 // A round is believed to have lasted at most this many times as long as its operations took to
 // come.
 constexpr int kMostStretch = 4;
 // Work that is not timed, such as parsing and logging, is shared out up to this factor.
 constexpr float kMostUntimed = 2;
-constexpr float kBearableWork = PlanSettings{}.comfortable_load;
+constexpr float kBusyAtEase = 0.7F;
+constexpr float kBusyWithoutRest = 0.95F;
+constexpr float kLeastFirmShare = 0.25F;
+// A server that is this far behind is in a surge. No more than twice that is remembered.
+constexpr Duration kSurgeBacklog = 15ms;
+constexpr Duration kRoundWhileBehind = 30ms;
+constexpr Duration kWorkMemory = 500ms;
 constexpr Duration kBackgroundMemory = 1s;
+// Time that a host takes comes in stalls, which make calls late however light the load.
+constexpr float kLoadPerTheft = 2;
 // A slice's load shows in the signal within about this time of its being agreed to.
 constexpr Duration kPromiseMemory = 150ms;
 
 float seconds(Duration time) { return static_cast<float>(time / 1.0s); }
 
-float firm_busy(const flow::Signal& signal) {
-  return signal.work() + kFirmPackets * signal.overhead;
+// The share of the server's time that goes on the kinds of work that are timed.
+float timed_share(const flow::Signal& signal) {
+  float timed = 0;
+  for (size_t kind = 1; kind < flow::kKindsOfWork; kind++) {
+    timed += seconds(signal.costs.at(kind)) * signal.rates.at(kind);
+  }
+  return timed;
 }
 
 // Loads are spread as they come (home/move/load_spreader.h). A mirror's check would only be sent to
@@ -38,14 +51,29 @@ bool could_be_spread(const pb::Continuation& continuation) {
   return !continuation.has_check() && continuation.write().kind() != pb::Write::LOAD;
 }
 
+// The calls that a stray operation stands for were meant for another home, and mostly other keys.
+float demand_of(const pb::Continuation& continuation) {
+  if (!continuation.has_demand()) return 1;
+  return static_cast<float>(
+      std::min(continuation.demand(), continuation.detoured() ? 1 : kMostDemand));
+}
+
+float weight_of(Duration round, Duration memory) {
+  return -std::expm1(-seconds(round) / seconds(memory));
+}
+
 }  // namespace
+
+void LoadMeter::note_refusal(const pb::Continuation& continuation) {
+  if (continuation.relay_to() == 0 && could_be_spread(continuation))
+    counts_.demand += demand_of(continuation);
+}
 
 void LoadMeter::note(const pb::Continuation& continuation) {
   if (!could_be_spread(continuation)) return;
   if (turn_began_ == kNever) turn_began_ = clock_.now();
   (walk::changes_state(continuation) ? counts_.writes : counts_.reads)++;
-  counts_.demand += static_cast<float>(
-      continuation.has_demand() ? std::min(continuation.demand(), kMostDemand) : 1);
+  counts_.demand += demand_of(continuation);
   const uint64_t sender = continuation.path().empty() ? 0 : *continuation.path().rbegin();
   if (std::exchange(last_sender_, sender) != sender) counts_.packets++;
   if (to_skip_-- == 0) sample(continuation);
@@ -68,11 +96,18 @@ void LoadMeter::sample(const pb::Continuation& continuation) {
       .bound = scan.bound(), .limit = scan.limit(), .has_come_far = scan.sent_bytes() > 0};
 }
 
+// A loop that has time spends it on more turns and wake-ups, and is as busy with few operations as
+// with many. So what its operations do not explain counts fully only once it has no time left.
+float LoadMeter::firm_busy(float work) const {
+  const float all = signal_.work() + kFirmPackets * signal_.overhead;
+  const float explained = std::min(signal_.work(), kMostUntimed * timed_share(signal_)) +
+                          kFirmPackets * last_.packets.time_for(work);
+  const float tightness = (signal_.busy - kBusyAtEase) / (kBusyWithoutRest - kBusyAtEase);
+  return std::lerp(std::min(explained, all), all, std::clamp(tightness, kLeastFirmShare, 1.0F));
+}
+
 LoadMeter::Costs LoadMeter::costs() const {
-  float timed = 0;
-  for (size_t kind = 1; kind < flow::kKindsOfWork; kind++) {
-    timed += seconds(signal_.costs.at(kind)) * signal_.rates.at(kind);
-  }
+  const float timed = timed_share(signal_);
   const float factor = timed > 0 ? std::clamp(signal_.work() / timed, 1.0F, kMostUntimed) : 1;
   const auto cost = [&](Work work) {
     return std::max(factor * seconds(signal_.cost(work)), seconds(settings_.least_cost));
@@ -95,7 +130,7 @@ bool LoadMeter::end_turn(Instant now) {
       served * std::max(1.0F, counts_.demand / (1 + counts_.reads + counts_.writes));
   // A plan holds the loop up for a millisecond or more, and work that goes on as before, within the
   // server's means, is no reason to hurry the next.
-  const float steady = last_.work <= kBearableWork ? last_.work * seconds(length) : 0;
+  const float steady = std::min(asked_ + last_.packets.time_for(asked_), 1.0F) * seconds(length);
   if (now < ends_by_ && asked - steady < seconds(settings_.work_per_round)) return false;
   end_round(now, turn_began - std::exchange(counted_until_, turn_began));
   return true;
@@ -113,14 +148,17 @@ void LoadMeter::end_round(Instant now, Duration arrivals_took) {
   const float operations = counts.reads + counts.writes;
   const float served =
       (counts.reads * each.read + counts.writes * each.write) / seconds(last_.length);
+  float asked = 0;
   if (served > 0) {
     const float stretch =
         seconds(last_.length) / seconds(std::max(arrivals_took, last_.length / kMostStretch));
-    last_.work = served * stretch * counts.demand / operations;
+    asked = served * stretch * counts.demand / operations;
     last_.packets = {.alone = each.packets * operations / seconds(last_.length) / served,
                      .fill = (operations / std::max(counts.packets, 1.0F) - 1) / served};
     last_.followed = counts.writes * each.apply / seconds(last_.length) / served;
   }
+  judge_work(asked);
+  if (behind_ > 0) ends_by_ = now + kRoundWhileBehind;
   float sampled = 0;
   for (Sample& sample : last_.samples)
     sampled += sample.work = sample.is_write ? each.write : each.read;
@@ -128,13 +166,22 @@ void LoadMeter::end_round(Instant now, Duration arrivals_took) {
   stride_ = 1 + static_cast<uint64_t>(operations) / kMostSamples;
   to_skip_ = 0;
 
-  const float weight = -std::expm1(-seconds(last_.length) / seconds(kBackgroundMemory));
+  const float weight = weight_of(last_.length, kBackgroundMemory);
   const float unexplained =
-      firm_busy(signal_) - served - kFirmPackets * last_.packets.time_for(served);
+      firm_busy(served) - served - kFirmPackets * last_.packets.time_for(served);
   background_ = std::max(0.0F, std::lerp(background_, unexplained, weight));
   const float delay_ms = 1000 * seconds(signal_.late + signal_.network);
   extra_delay_ms_ = std::max(
-      0.0F, std::lerp(extra_delay_ms_, delay_ms - planner_advice_.usual_delay_ms(), weight));
+      0.0F, std::lerp(extra_delay_ms_, delay_ms - 2 * planner_advice_.usual_delay_ms(), weight));
+}
+
+void LoadMeter::judge_work(float asked) {
+  asked_ = asked;
+  lasting_ = std::lerp(lasting_, std::min(asked, 1.0F), weight_of(last_.length, kWorkMemory));
+  const float excess = asked + kFirmPackets * last_.packets.time_for(asked) - 1;
+  behind_ = std::clamp(behind_ + excess * seconds(last_.length), 0.0F, 2 * seconds(kSurgeBacklog));
+  last_.is_surge = excess > 0 && behind_ >= seconds(kSurgeBacklog);
+  last_.work = last_.is_surge ? asked : std::min(asked, lasting_);
 }
 
 float LoadMeter::load_with(float work) const {
@@ -143,7 +190,9 @@ float LoadMeter::load_with(float work) const {
 
 // Delay counts as the loss of spare time that would raise the signal's price as much.
 float LoadMeter::with_delay(float busy) const {
-  return std::max(busy, 1 - (1 - busy) / std::sqrt(1 + extra_delay_ms_));
+  const float theft = planner_advice_.own().unusual_theft();
+  return std::max(busy, 1 - (1 - busy) / std::sqrt(1 + extra_delay_ms_)) +
+         (theft > 0 ? kLoadPerTheft * std::min(theft, 1.0F) : 0);
 }
 
 float LoadMeter::share_within(const KeyRange& range) const {
@@ -169,9 +218,10 @@ pb::Load LoadMeter::describe() const {
   const float least_busy =
       seconds(settings_.least_cost) *
       (signal_.per_s(Work::kRead) + signal_.per_s(Work::kWrite) + signal_.per_s(Work::kApply));
-  const float busy = std::max(firm_busy(signal_), least_busy);
+  const float busy = std::max(firm_busy(last_.work), least_busy);
   pb::Load load;
-  load.set_load(std::max(load_with(last_.work), with_delay(busy)) + promised(clock_.now()));
+  const float work = std::max(last_.work, lasting_);
+  load.set_load(std::max(load_with(work), with_delay(busy)) + promised(clock_.now()));
   load.set_work(last_.work);
   return load;
 }

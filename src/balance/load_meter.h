@@ -1,10 +1,12 @@
 // Measures what the plan needs to know of this server: how much of its time its homes' operations
 // ask for, and a sample of their keys. The costs come from the server's signal (flow/signal.h).
 //
-// A server's load has two parts. What its homes are asked for is taken from the last round alone,
-// so that a surge shows at once. It includes the demand that waits in callers' windows, and leaves
-// out a backlog that is being cleared (Continuation.demand). All the rest is averaged over a
-// second, so that one stall moves nothing and a machine that stays slow is relieved.
+// A server's load has two parts. What its homes are asked for includes the demand that waits in
+// callers' windows, and leaves out a backlog that is being cleared (Continuation.demand). A rise in
+// it is believed at once only in a *surge*, when the server has fallen well behind. Otherwise it
+// counts as far as it has lasted, since near capacity every burst would move something. All the
+// rest is averaged over a second, so that one stall moves nothing and a machine that stays slow is
+// relieved.
 #pragma once
 
 #include <optional>
@@ -20,10 +22,10 @@
 namespace roamtree::balance {
 
 struct MeterSettings {
-  // A round ends when its operations have asked for this much of the server's time, so that a busy
-  // server plans more often, but for no greater share of its work. These are the bounds on that.
-  Duration work_per_round = 50ms;
-  Duration shortest_round = 20ms;
+  // A round ends early when its operations have asked for this much more of the server's time than
+  // the last round led it to expect, or than it has. These are the bounds on its length.
+  Duration work_per_round = 15ms;
+  Duration shortest_round = 10ms;
   Duration longest_round = 400ms;
   // An operation counts for at least this.
   Duration least_cost = 500ns;
@@ -50,6 +52,7 @@ struct Round {
   Duration length{};
   std::vector<Sample> samples;
   float work = 0;
+  bool is_surge = false;
   PacketCost packets;
   // The share of the work that each follower must do too.
   float followed = 0;
@@ -69,6 +72,8 @@ class LoadMeter {
 
   // Call this when an operation reaches its home.
   void note(const pb::Continuation& continuation);
+  // Call this instead if it is refused for overload.
+  void note_refusal(const pb::Continuation& continuation);
   // Returns whether a round has ended.
   bool end_turn(Instant now);
   const Round& last_round() const { return last_; }
@@ -100,7 +105,10 @@ class LoadMeter {
 
   void sample(const pb::Continuation& continuation);
   Costs costs() const;
+  // The share of its time that the server needs, while its homes serve this much work.
+  float firm_busy(float work) const;
   void end_round(Instant now, Duration arrivals_took);
+  void judge_work(float asked);
   float with_delay(float busy) const;
   float promised(Instant now) const;
 
@@ -123,8 +131,13 @@ class LoadMeter {
   uint64_t to_skip_ = 0;
 
   Round last_;
-  // The share of its time that the server spends on anything else, and how much longer than on
-  // other servers work waits outside the process.
+  // The work that the last round asked for, and its average over the last several.
+  float asked_ = 0;
+  float lasting_ = 0;
+  // By how many seconds of work the server has lately fallen behind.
+  float behind_ = 0;
+  // The share of its time that the server spends on anything else, and how long work waits
+  // outside the process, beyond twice what is usual.
   float background_ = 0;
   float extra_delay_ms_ = 0;
   // The load of the slices that it has agreed to lately.

@@ -44,7 +44,7 @@ class LoadMeterTest : public testing::Test, protected Clock {
 };
 
 TEST_F(LoadMeterTest, SeesTheDemandThatWaitsAtCallersAndNotABacklog) {
-  serve(1s, 10);
+  serve(2s, 10);
   EXPECT_NEAR(load(), 0.1, 0.01);
   serve(45ms, 100, 4);
   EXPECT_NEAR(load(), 4, 0.1);
@@ -61,6 +61,34 @@ TEST_F(LoadMeterTest, SeesTheWholeOfASurgeWhileItsTurnsGrowLonger) {
     meter.end_turn(time += turn);
   }
   EXPECT_NEAR(meter.last_round().work, 3, 0.1);
+}
+
+TEST_F(LoadMeterTest, TakesABurstForASurgeOnlyIfItPutsTheServerWellBehind) {
+  serve(3s, 70);
+  for (int turn = 0; turn < 40; turn++) {
+    serve(1ms, 130);
+    ASSERT_FALSE(meter.last_round().is_surge);
+    ASSERT_LT(load(), 0.8);
+  }
+  serve(200ms, 130);
+  EXPECT_TRUE(meter.last_round().is_surge);
+  EXPECT_NEAR(load(), 1.3, 0.05);
+}
+
+TEST_F(LoadMeterTest, CountsTimeThatOperationsDoNotExplainOnlyWhenNoneIsLeft) {
+  signal.rates[flow::Work::kRead] = 1000;
+  signal.busy = 0.65F;
+  serve(5s, 1);
+  EXPECT_LT(meter.describe().load(), 0.25);
+  signal.busy = 1;
+  serve(5s, 1);
+  EXPECT_GT(meter.describe().load(), 0.95);
+}
+
+TEST_F(LoadMeterTest, CountsTimeThatTheHostTakes) {
+  planner_advice.mutable_own()->set_unusual_theft(0.3F);
+  serve(3s, 20);
+  EXPECT_GT(load(), 0.7);
 }
 
 TEST_F(LoadMeterTest, SamplesPeriodicTrafficEvenlyAndWithinItsBound) {

@@ -1,8 +1,10 @@
 #include "balance/offers.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 namespace roamtree::balance {
@@ -16,6 +18,10 @@ constexpr int kMostGroupsOffered = 4;
 // Only this much of a difference in speed is believed.
 constexpr float kLeastSlowness = 0.7F;
 constexpr float kMostSlowness = 2;
+// One report tells of a few milliseconds, and ranges would follow its noise.
+constexpr float kWeightOfReport = 0.05F;
+// Up to this much more than twice the median, what a host takes is chance.
+constexpr float kChanceTheft = 0.05F;
 
 float median(std::vector<float> figures) {
   std::ranges::sort(figures);
@@ -68,14 +74,24 @@ std::vector<Offer> list_groups(const ClusterView& cluster_view, const pb::Direct
 
 }  // namespace
 
+void Offers::judge_speeds() {
+  const auto earlier = std::exchange(slowness_, compare_speeds(cluster_view_));
+  for (auto& [id, slowness] : slowness_) {
+    const auto known = earlier.find(id);
+    slowness = std::lerp(known == earlier.end() ? 1 : known->second, slowness, kWeightOfReport);
+  }
+}
+
 void Offers::plan(const pb::Directory& directory) {
-  const absl::btree_map<PeerId, float> slowness = compare_speeds(cluster_view_);
+  judge_speeds();
   std::vector<float> loads;
   std::vector<float> delays_ms;
+  std::vector<float> thefts;
   // A machine's servers share its cores and its network.
   std::map<std::string_view, float> machine_load;
   for (const auto& [id, server] : cluster_view_.present()) {
     loads.push_back(server.load);
+    thefts.push_back(server.stolen);
     delays_ms.push_back(static_cast<float>((server.signal.late + server.signal.network) / 1.0ms));
     machine_load[server.self.machine()] += server.load;
   }
@@ -91,12 +107,14 @@ void Offers::plan(const pb::Directory& directory) {
   std::ranges::stable_sort(offers, {}, [&](const Offer& offer) { return -heard(offer).work; });
   const auto idle = offers.begin() + static_cast<int64_t>(std::min(offers.size(), kMostOffered));
   std::ranges::stable_sort(idle, offers.end(), {}, [&](const Offer& offer) {
-    return slowness.at(PeerId{offer.server()}) * (1 + machine_load[heard(offer).self.machine()]);
+    return slowness_.at(PeerId{offer.server()}) * (1 + machine_load[heard(offer).self.machine()]);
   });
+  const float usual_theft = 2 * median(thefts) + kChanceTheft;
   for (Offer& offer : offers) {
+    offer.set_unusual_theft(std::max(0.0F, heard(offer).stolen - usual_theft));
     offer.mutable_load()->set_load(heard(offer).load);
     offer.mutable_load()->set_work(heard(offer).work);
-    offer.set_slowness(slowness.at(PeerId{offer.server()}));
+    offer.set_slowness(slowness_.at(PeerId{offer.server()}));
     if (static_cast<size_t>(common_.offers_size()) < 2 * kMostOffered)
       *common_.add_offers() = offer;
     all_[PeerId{offer.server()}] = std::move(offer);

@@ -16,7 +16,10 @@ class Offers {
   void advise(PeerId server, pb::PlannerAdvice& planner_advice) const;
 
  private:
+  void judge_speeds();
+
   const ClusterView& cluster_view_;
+  absl::btree_map<PeerId, float> slowness_;
   pb::PlannerAdvice common_;
   absl::btree_map<PeerId, pb::PlannerAdvice::Offer> all_;
 };

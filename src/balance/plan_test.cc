@@ -9,6 +9,7 @@
 #include <set>
 
 #include "balance/rent_or_buy.h"
+#include "balance/surge.h"
 #include "base/random.h"
 
 namespace roamtree::balance {
@@ -92,7 +93,7 @@ class PlanTest : public testing::Test {
 // Packets that are full, and take a fifth of any hot home's time.
 constexpr PacketCost kFullPackets{.alone = 20, .fill = 100};
 
-TEST_F(PlanTest, ASurgeIsSpreadInOneStepOverAsFewServersAsCanCarryIt) {
+TEST_F(PlanTest, MuchWorkIsSpreadInOneStepOverAsFewServersAsCanCarryIt) {
   add_servers(40, 0.05F);
   packets = kFullPackets;
   const std::vector<Move> moves = first_moves(3, evenly_over(220), 3 * kRound);
@@ -221,6 +222,36 @@ TEST_F(PlanTest, AWarmRangeIsGatheredOnAServerThatIsAHomeAlreadyButNotInHaste) {
   const std::vector<Move> moves = first_moves(0.08F, evenly_over(30), 10s);
   EXPECT_EQ(targets_of(moves), std::set{servers.back().id});
   EXPECT_LT(load_after(moves, last, kSelf), 0.1F);
+}
+
+TEST_F(PlanTest, ASurgeIsDealtOutWideEnoughForTwiceItsEstimate) {
+  add_servers(40, 0.2F);
+  for (const float work : {1.2F, 3.0F, 6.0F}) {
+    const Situation situation = sample(work, evenly_over(220));
+    const SurgePlan plan = deal_out(situation, settings);
+    for (const Situation::Server& server : servers)
+      EXPECT_LT(load_after(plan.moves, situation, server.id), 0.55F) << work;
+    EXPECT_GE(plan.spares.size(), plan.moves.size());
+    std::set<GroupId> groups;
+    for (const Move& move : plan.moves) EXPECT_TRUE(groups.insert(move.target.group).second);
+    for (const auto& spare : plan.spares) EXPECT_TRUE(groups.insert(spare.group).second);
+  }
+}
+
+TEST_F(PlanTest, ASurgeStaysIfItIsOneKeyOrNobodyHasRoom) {
+  add_servers(10, 0.85F);
+  EXPECT_TRUE(deal_out(sample(3, evenly_over(220)), settings).moves.empty());
+  add_servers(10, 0.05F, 0, 0.7F);
+  EXPECT_TRUE(deal_out(sample(3, evenly_over(1)), settings).moves.empty());
+}
+
+TEST_F(PlanTest, ASurgeIsToldFromHeatThatMovesOn) {
+  const auto stays = [&](const Traffic& traffic) {
+    const std::vector<KeyRange> earlier = hot_spans(sample(3, traffic));
+    return has_stayed_in(earlier, sample(3, traffic));
+  };
+  EXPECT_TRUE(stays(evenly_over(220)));
+  EXPECT_FALSE(stays([&](Duration time) { return time / 1ms + random.below(3); }));
 }
 
 class JoinTest : public PlanTest {

@@ -11,6 +11,11 @@ std::vector<Move> RentOrBuy::decide(const Situation& situation, Duration round) 
   return moves.empty() ? decide_joins(situation, seconds) : moves;
 }
 
+void RentOrBuy::end_trial() {
+  saved_ = could_have_saved_ = 0;
+  on_trial_.clear();
+}
+
 // A plan that has paid shows that the heat stays where it is. The latest plan is then the one that
 // is carried out, since it knows the loads best.
 std::vector<Move> RentOrBuy::decide_spread(const Situation& situation, float seconds) {
@@ -19,8 +24,7 @@ std::vector<Move> RentOrBuy::decide_spread(const Situation& situation, float sec
   could_have_saved_ += seconds * saving_of(fresh, situation, settings_);
   const bool holds = saved_ > could_have_saved_ / 2;
   if (holds && (fresh.empty() || saved_ < cost_of(fresh, situation, settings_))) return {};
-  saved_ = could_have_saved_ = 0;
-  on_trial_.clear();
+  end_trial();
   if (holds) return fresh;
   on_trial_ = std::move(fresh);
   // A slice at the end of a branch reaches to keys that had no traffic. If it were credited with

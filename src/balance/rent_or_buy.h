@@ -19,6 +19,8 @@ class RentOrBuy {
 
   // Takes in a round of that length, and returns the moves to make now.
   std::vector<Move> decide(const Situation& situation, Duration round);
+  // Forgets the plan that is on trial.
+  void end_trial();
 
  private:
   std::vector<Move> decide_spread(const Situation& situation, float seconds);

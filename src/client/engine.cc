@@ -94,7 +94,7 @@ void Engine::receive(LinkId from, std::string_view bytes) {
   walker_.witnesses().receive(*packet, heard_at_);
   take_witnessed_replies();
   for (pb::ControlMessage& message : *packet->mutable_control()) {
-    for (const pb::Route& route : message.route_answer().routes()) walker_.routes().learn(route);
+    for (const pb::Route& route : message.route_answer().routes()) learn(route);
     if (message.has_topology_notice()) heed(message.topology_notice(), PeerId{packet->sender()});
     if (message.has_mark_answer() && !is_of_earlier_era) {
       mark_taker_.receive(PeerId{packet->sender()}, message.mark_answer());
@@ -170,6 +170,7 @@ Instant Engine::turn() {
   pings_.finish_due(now);
   timers_.run_due(now);
   if (now >= watches_.next_due()) watches_.turn(now);
+  reroute_queued_calls();
   Instant wake = kNever;
   size_t rounds = 0;
   do {

@@ -272,11 +272,42 @@ routing::Way Engine::way_of(uint64_t call) {
   return routing::way_after(pending->timeouts, pending->refusals, pending->overloaded);
 }
 
+void Engine::learn(const pb::Route& route) {
+  const std::optional<routing::Owner> earlier = walker_.routes().find(Position{route.low()});
+  if (walker_.routes().learn(route) && earlier) shrunken_groups_.insert(earlier->group);
+}
+
+// A call whose keys have moved need not wait behind those that are still for their old group.
+void Engine::reroute_queued_calls() {
+  for (const GroupId group : std::exchange(shrunken_groups_, {})) {
+    const auto has_moved = [&](const Windows::Ticket& ticket) {
+      const PendingCall* pending = find_queued(ticket);
+      if (pending == nullptr) return false;
+      continuation_.Clear();
+      pending->call->describe(continuation_);
+      const auto owner = walker_.routes().find(walk::position_of(continuation_));
+      return owner && owner->group != group;
+    };
+    for (const Windows::Ticket& ticket : windows_.recall(group, has_moved)) {
+      PendingCall* pending = find_queued(ticket);
+      if (pending == nullptr || is_too_late(*pending, clock_.now())) continue;
+      RT_REACHED("client: a queued call followed its keys");
+      attempt(*pending);
+    }
+  }
+}
+
+PendingCall* Engine::find_queued(const Windows::Ticket& ticket) {
+  PendingCall* pending = pending_calls_.find(ticket.serial);
+  return pending != nullptr && pending->queued && pending->attempt == ticket.attempt ? pending
+                                                                                     : nullptr;
+}
+
 void Engine::attempt_queued_calls() {
   const Instant now = clock_.now();
   while (const std::optional<Windows::Ticket> ticket = windows_.next(now)) {
-    PendingCall* pending = pending_calls_.find(ticket->serial);
-    if (pending == nullptr || !pending->queued || pending->attempt != ticket->attempt) continue;
+    PendingCall* pending = find_queued(*ticket);
+    if (pending == nullptr) continue;
     if (!ticket->refused) {
       if (!is_too_late(*pending, now)) attempt(*pending);
     } else if (pending->write.in_doubt.empty() && !pending->call->is_bulk()) {

@@ -92,6 +92,19 @@ bool Windows::must_refuse_first(Window& window, Instant now) const {
   return true;
 }
 
+std::vector<Windows::Ticket> Windows::recall(GroupId group,
+                                             absl::FunctionRef<bool(const Ticket&)> has_moved) {
+  std::vector<Ticket> recalled;
+  for (const bool writes : {false, true}) {
+    std::erase_if(window_of({group, writes}).queue, [&](const auto& entry) {
+      if (!has_moved(entry.second.ticket)) return false;
+      recalled.push_back(entry.second.ticket);
+      return true;
+    });
+  }
+  return recalled;
+}
+
 bool Windows::has_room_for_queued() const {
   return std::ranges::any_of(queueing_, [&](Key key) { return windows_.at(key).has_room(); });
 }

@@ -15,10 +15,12 @@
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <map>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "base/clock.h"
 #include "base/ids.h"
@@ -77,6 +79,8 @@ class Windows {
   // The next ticket that need wait no longer. Unless it is refused, it may enter at once.
   std::optional<Ticket> next(Instant now);
   bool has_room_for_queued() const;
+  // Takes the tickets of which that is true out of the group's queues, in their order.
+  std::vector<Ticket> recall(GroupId group, absl::FunctionRef<bool(const Ticket&)> has_moved);
 
  private:
   struct Queued {

@@ -85,4 +85,12 @@ void Callers::transfer(const pb::ClientTransfers& transfers) {
   }
 }
 
+void Callers::announce(const pb::RouteAnswer& routes) {
+  for (const auto& [link, client] : clients_) {
+    if (!client.is_attached || transport_.is_backlogged(client.id)) continue;
+    *transport_.to(client.id, flow::Urgency::kBatched).add_control()->mutable_route_answer() =
+        routes;
+  }
+}
+
 }  // namespace roamtree::control

@@ -29,6 +29,8 @@ class Callers {
   const pb::CallerCounts& last_counts() const { return counts_; }
   // Carries the transfers out, unless that has been done.
   void transfer(const pb::ClientTransfers& transfers);
+  // Passes on a home's new routes to the clients whose relay this is.
+  void announce(const pb::RouteAnswer& routes);
 
  private:
   struct Client {

@@ -46,6 +46,8 @@ void ControlPlane::receive(PeerId from, const pb::ControlMessage& message) {
       return gossip_.receive(from, message.directory_answer());
     case pb::ControlMessage::kRouteQuery:
       return receive(from, message.route_query());
+    case pb::ControlMessage::kRouteAnswer:
+      return callers_.announce(message.route_answer());
     case pb::ControlMessage::kRollCall:
       return founding_.receive(from, message.roll_call());
     case pb::ControlMessage::kRollAnswer:

@@ -296,11 +296,14 @@ Instant Home::turn() {
 
 Instant Home::release_held(Instant now) {
   if (!mover_.take_unblocked() && now < held_due_) return held_due_;
-  held_due_ = held_.retry([this](pb::Continuation& held) {
+  const auto run_if_free = [this](pb::Continuation& held) {
     if (mover_.is_held(walk::position_of(held))) return false;
     if (!run(held)) waiting_.add(held);
     return true;
-  });
+  };
+  // A caller that hears "unavailable" looks for another leader, and takes its other calls along.
+  held_due_ = held_.retry(
+      run_if_free, mover_.is_shedding_load(now) ? pb::Reply::OVERLOADED : pb::Reply::UNAVAILABLE);
   return held_due_;
 }
 

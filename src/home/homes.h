@@ -38,7 +38,7 @@ class Homes final : private walk::LocalHomes {
   bool move_range(const KeyRange& range, GroupId target);
   void reset_time();
   balance::Recorder& recorder() { return recorder_; }
-  const balance::LoadMeter& load_meter() const { return load_meter_; }
+  balance::LoadMeter& load_meter() { return load_meter_; }
   const Counters& counters() const { return counters_; }
   std::vector<pb::Outage> outages() const { return outages_.report(); }
 

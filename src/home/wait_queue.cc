@@ -63,7 +63,8 @@ void WaitQueue::release(size_t bytes) {
   budget_->bytes -= bytes;
 }
 
-Instant WaitQueue::retry(absl::FunctionRef<bool(pb::Continuation&)> run) {
+Instant WaitQueue::retry(absl::FunctionRef<bool(pb::Continuation&)> run,
+                         pb::Reply::Status rejection) {
   if (waiting_.empty()) return kNever;
   const Instant now = clock_.now();
   const size_t count = waiting_.size();
@@ -73,7 +74,7 @@ Instant WaitQueue::retry(absl::FunctionRef<bool(pb::Continuation&)> run) {
     if (run(*waiting.continuation)) {
       release(waiting.bytes);
     } else {
-      keep_or_reject(std::move(waiting), now);
+      keep_or_reject(std::move(waiting), now, rejection);
     }
     if (is_out_of_time(tried, clock_, *budget_)) return now;
   }
@@ -105,13 +106,13 @@ Instant WaitQueue::run_confirmed(raft::ReadTicket confirmed,
         waiting.give_up_at = std::max(waiting.give_up_at, now + kLeaseCheckInterval);
       }
       if (now < waiting.give_up_at) first_timeout_ = std::min(first_timeout_, waiting.give_up_at);
-      keep_or_reject(std::move(waiting), now);
+      keep_or_reject(std::move(waiting), now, pb::Reply::UNAVAILABLE);
     }
   }
   return can_run() ? now : first_timeout_;
 }
 
-void WaitQueue::keep_or_reject(Waiting&& waiting, Instant now) {
+void WaitQueue::keep_or_reject(Waiting&& waiting, Instant now, pb::Reply::Status rejection) {
   if (now < waiting.give_up_at) {
     waiting_.push_back(std::move(waiting));
   } else {
@@ -120,7 +121,7 @@ void WaitQueue::keep_or_reject(Waiting&& waiting, Instant now) {
     if (led_ != nullptr) {
       outages_.note_timeout(*led_, continuation, longest_wait(continuation), now);
     }
-    responder_.reject(continuation, pb::Reply::UNAVAILABLE);
+    responder_.reject(continuation, rejection);
   }
 }
 

@@ -47,7 +47,8 @@ class WaitQueue {
   // Removes each continuation for which `run` returns true, and rejects any other that has timed
   // out. `run` may add to the queue. Returns when the next will time out, or the present if the
   // turn had no time to try them all: the rest are then tried first in the next turn.
-  Instant retry(absl::FunctionRef<bool(pb::Continuation&)> run);
+  Instant retry(absl::FunctionRef<bool(pb::Continuation&)> run,
+                pb::Reply::Status rejection = pb::Reply::UNAVAILABLE);
   // Like `retry`, for a queue whose tickets rise. It removes and runs the continuations whose
   // tickets are `confirmed` or earlier, and looks at the others only when one has timed out.
   Instant run_confirmed(raft::ReadTicket confirmed, absl::FunctionRef<void(pb::Continuation&)> run);
@@ -65,7 +66,7 @@ class WaitQueue {
   bool is_full_for(const pb::Continuation& continuation) const;
   Duration longest_wait(const pb::Continuation& continuation) const;
   void release(size_t bytes);
-  void keep_or_reject(Waiting&& waiting, Instant now);
+  void keep_or_reject(Waiting&& waiting, Instant now, pb::Reply::Status rejection);
 
   const WaitSettings& settings_;
   const std::shared_ptr<WaitBudget> budget_;

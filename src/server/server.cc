@@ -160,7 +160,10 @@ void Server::admit(PeerId sender, pb::Continuation& continuation, bool backlogge
   const bool is_admitted =
       !backlogged &&
       (is_resolution || operation_admission_.try_admit(continuation.priority(), is_costly));
-  if (!is_admitted) return walker.refuse(continuation, pb::Reply::OVERLOADED);
+  if (!is_admitted) {
+    homes_.load_meter().note_refusal(continuation);
+    return walker.refuse(continuation, pb::Reply::OVERLOADED);
+  }
   if (!walk::is_well_formed(continuation)) return walker.refuse(continuation, pb::Reply::MALFORMED);
   if (!is_counted_on_arrival(continuation)) return walker.arrive(continuation);
   const flow::Timing timing(transport_.meter(), walk::changes_state(continuation)

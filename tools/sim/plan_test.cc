@@ -66,13 +66,6 @@ class Plan : public testing::Test {
     return homes.size();
   }
 
-  // No time passes here, since ranges would cool meanwhile, and might be joined.
-  std::set<PeerId> present_homes_of(uint64_t first, uint64_t count) {
-    std::set<PeerId> homes;
-    for (uint64_t row = first; row < first + count; row++) homes.insert(present_home_of(key(row)));
-    return homes;
-  }
-
   // During a move, a key counts for its source until its target has adopted it.
   PeerId present_home_of(const std::string& wanted) {
     PeerId home = kNobody;
@@ -86,6 +79,16 @@ class Plan : public testing::Test {
     }
     EXPECT_NE(home, kNobody) << wanted;
     return home;
+  }
+
+  // What each home of the first 2,000 keys would bear, if calls fell evenly on those.
+  std::vector<double> loads_at(int calls_per_ms) {
+    std::map<PeerId, double> loads;
+    for (uint64_t row = 0; row < 2000; row += 10) {
+      loads[present_home_of(key(row))] += calls_per_ms * (kCallCost / 1.0ms) / 200;
+    }
+    const auto values = loads | std::views::values;
+    return {values.begin(), values.end()};
   }
 
   double total(std::string_view counter) { return total_of(counter, cluster); }
@@ -111,8 +114,7 @@ TEST_P(PlanOfASurge, SpreadsAHotRangeAtOnceAndJoinsItAgainWhenItHasCooled) {
   const double moves = total("moves");
   offer(4, 1s, lookups_among(100, 1900));
   EXPECT_LE(total("moves"), moves + 1);
-  EXPECT_GE(homes_of(0, 2000), 3U);
-  EXPECT_LE(homes_of(0, 2000), 4U);
+  EXPECT_LT(std::ranges::max(loads_at(4)), 0.5);
   cluster.wait(15s);
   EXPECT_EQ(homes_of(0, 2000), 1U);
 }
@@ -127,7 +129,7 @@ TEST_F(Plan, DividesALeafThatIsTooHotButLeavesOneKeyAlone) {
 
 // Two homes are each asked for 1.2 times what a server can do. They plan at about the same moment,
 // and may choose the same server.
-TEST_P(PlanOfASurge, DoesNotPutTwoOnOneServer) {
+TEST_P(PlanOfASurge, DoesNotLetTwoOverloadOneServer) {
   load(0, 2000);
   const SimulatedServer& first_home = cluster.home_of(key(0));
   const std::vector<GroupId> groups = cluster.data_groups();
@@ -136,18 +138,11 @@ TEST_P(PlanOfASurge, DoesNotPutTwoOnOneServer) {
   ASSERT_EQ(cluster.move({key(1000), ""}, elsewhere), "");
   offer(6, 150ms, lookups_among(0, 2000));
   cluster.wait(50ms);
-  const std::set<PeerId> of_the_first = present_homes_of(0, 1000);
-  for (const PeerId home : present_homes_of(1000, 1000)) EXPECT_FALSE(of_the_first.contains(home));
-  EXPECT_GT(present_homes_of(0, 2000).size(), 3U);
+  EXPECT_LT(std::ranges::max(loads_at(6)), 0.7);
 
   offer(6, 450ms, lookups_among(0, 2000));
   cluster.wait(50ms);
-  std::map<PeerId, double> loads;
-  for (uint64_t row = 0; row < 2000; row += 10) {
-    loads[present_home_of(key(row))] += 6 * (kCallCost / 1.0ms) / 200;
-  }
-  EXPECT_LT(std::ranges::max(loads | std::views::values), 1);
-  EXPECT_GT(loads.size(), 3U);
+  EXPECT_LT(std::ranges::max(loads_at(6)), 0.7);
 }
 
 TEST_F(Plan, DoesNotChaseKeysThatAreAppendedAtEitherEnd) {

@@ -19,6 +19,10 @@ constexpr Duration kRouteRefresh = 500ms;
 constexpr size_t kBranchesPerRefresh = 32;
 // A target may end up with this much more load than was planned for it.
 constexpr float kTolerance = 0.1F;
+// For this long after a surge was dealt out, callers may still state its demand to its old home.
+constexpr Duration kRerouting = 300ms;
+// In a surge, a target declines only what would saturate it in its turn.
+constexpr float kMostLoadInSurge = 0.9F;
 // Slices are planned this much smaller than they may be, since their sizes are only estimated.
 constexpr float kSliceFill = 0.9F;
 
@@ -40,9 +44,38 @@ Situation::Server read_offer(const pb::PlannerAdvice::Offer& offer, float own_sl
 }  // namespace
 
 void LoadBalancer::act(std::span<Home* const> homes, Instant now) {
+  if (now < quiet_until_) return;
   Situation situation = assess(homes, now);
   add_neighbours(situation, now);
+  const std::vector<KeyRange> earlier = std::exchange(hot_spans_, hot_spans(situation));
+  if (has_stayed_in(earlier, situation) && spread_surge(situation, homes, now)) return;
   begin(rent_or_buy_.decide(situation, meter_.last_round().length), situation, homes, now);
+}
+
+bool LoadBalancer::spread_surge(const Situation& situation, std::span<Home* const> homes,
+                                Instant now) {
+  if (!meter_.last_round().is_surge || situation.self().load < 1) return false;
+  const auto [moves, spares] = deal_out(situation, plan_settings_);
+  bool has_begun = false;
+  for (size_t index = 0; index < moves.size(); index++) {
+    const Move& move = moves[index];
+    const Situation::Server& server = situation.server(move.target.server);
+    Expected& expected = expected_[server.id];
+    const float load = server.slowness * situation.heat.work_within(move.range);
+    expected = {std::max(expected.load, server.load) + load, now + kAdviceLag};
+    Purpose purpose{.reason = pb::Handover::HOT, .lent = true, .urgent = true};
+    purpose.burden.set_load(load);
+    purpose.burden.set_most_load(std::max(kMostLoadInSurge, expected.load + kTolerance));
+    for (size_t spare = index; spare < spares.size(); spare += moves.size())
+      purpose.spares.insert(purpose.spares.begin(), spares[spare].group);
+    Home& home = **std::ranges::find(homes, move.source, &Home::id);
+    has_begun |= home.mover().begin(move.range, move.target.group, purpose);
+  }
+  if (!has_begun) return false;
+  RT_REACHED("plan: a surge was dealt out");
+  rent_or_buy_.end_trial();
+  quiet_until_ = now + kRerouting;
+  return true;
 }
 
 bool LoadBalancer::replace_declined_moves(std::span<Home* const> homes, Instant now) {
@@ -58,8 +91,10 @@ bool LoadBalancer::replace_declined_moves(std::span<Home* const> homes, Instant 
     }
   }
   if (!was_declined) return false;
+  quiet_until_ = now;
   const Situation situation = assess(homes, now);
-  begin(spread(situation, plan_settings_), situation, homes, now);
+  if (!spread_surge(situation, homes, now))
+    begin(spread(situation, plan_settings_), situation, homes, now);
   return true;
 }
 

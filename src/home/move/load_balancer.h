@@ -14,6 +14,7 @@
 
 #include "balance/load_meter.h"
 #include "balance/rent_or_buy.h"
+#include "balance/surge.h"
 #include "home/home.h"
 
 namespace roamtree::home {
@@ -47,6 +48,8 @@ class LoadBalancer {
   balance::Situation assess(std::span<Home* const> homes, Instant now);
   void begin(std::span<const balance::Move> moves, const balance::Situation& situation,
              std::span<Home* const> homes, Instant now);
+  // Returns whether it has begun any move.
+  bool spread_surge(const balance::Situation& situation, std::span<Home* const> homes, Instant now);
   void add_servers(balance::Situation& situation) const;
   void add_neighbours(balance::Situation& situation, Instant now);
   std::optional<balance::Situation::Target> owner_of(Position at, GroupId own, bool refreshes);
@@ -63,6 +66,9 @@ class LoadBalancer {
   const PeerId self_;
 
   balance::RentOrBuy rent_or_buy_{plan_settings_};
+  // Those of the last round.
+  std::vector<KeyRange> hot_spans_;
+  Instant quiet_until_{};
   absl::btree_map<PeerId, Expected> expected_;
   Instant refresh_routes_at_{};
   size_t refresh_offset_ = 0;

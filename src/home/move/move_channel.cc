@@ -50,6 +50,13 @@ void MoveChannel::forward(pb::MoveMessage& message) {
   transport_.to(leader).add_moves()->Swap(&message);
 }
 
+void MoveChannel::announce(const pb::Route& route) {
+  for (const uint64_t relay : directory_.topology().relays()) {
+    if (PeerId{relay} == transport_.self() || transport_.is_down(PeerId{relay})) continue;
+    *transport_.to(PeerId{relay}).add_control()->mutable_route_answer()->add_routes() = route;
+  }
+}
+
 pb::MoveMessage& MoveChannel::post(const replica::Replica& from, GroupId to, PeerId server) {
   pb::MoveMessage& message =
       server == transport_.self() ? local_.emplace_back() : *transport_.to(server).add_moves();

@@ -43,6 +43,9 @@ class MoveChannel {
   // Passes on a message that came to a server which does not lead its group. That is done only
   // once.
   void forward(pb::MoveMessage& message);
+  // Tells the relays of a new route, and they tell their clients. Otherwise each client would find
+  // the slices of a surge one by one, while its calls queued for their old home.
+  void announce(const pb::Route& route);
 
   const pb::Directory& directory() const { return directory_.get(); }
 

@@ -14,6 +14,8 @@ namespace {
 
 // How many times a question is repeated before an unsealed move is given up.
 constexpr int kMostQuestions = 3;
+// A spare target is asked after this share of the time between two questions.
+constexpr int kSparesPerRetry = 5;
 // Few offers are larger than this. One that is waits longer for its answer, by as much as the rest
 // takes on a link of 8 Mbit/s. Repeats would otherwise fill such a link, and hold up the answer.
 constexpr size_t kUsualOfferBytes = 512 << 10;
@@ -24,6 +26,7 @@ constexpr Duration kTimePerFurtherByte = 1us;
 void Mover::Move::enter(Stage next) {
   stage = next;
   ask_at = Instant{};
+  spare_at = kNever;
   questions = 0;
   logged_at.reset();
 }
@@ -39,8 +42,7 @@ bool Mover::begin(const KeyRange& range, GroupId target, const Purpose& purpose)
   const group::OwnedBranch* owned_branch =
       leadership_.group().owned_branches().find(Position{range.low});
   if (!resumed_ || owned_branch == nullptr || !is_below(range.low, range.high) ||
-      is_moving_to(target) || target == leadership_.group().id() || target == kTopGroup ||
-      leadership_.group().id() == kTopGroup) {
+      !can_move_to(target) || leadership_.group().id() == kTopGroup) {
     return false;
   }
   if (is_leaving(Position{range.low})) return false;
@@ -49,6 +51,10 @@ bool Mover::begin(const KeyRange& range, GroupId target, const Purpose& purpose)
   const Instant give_up_at = clock_.now() + kMostQuestions * settings_.move_retry;
   moves_.emplace(target, Move{.range = owned, .purpose = purpose, .give_up_at = give_up_at});
   return true;
+}
+
+bool Mover::can_move_to(GroupId target) const {
+  return !is_moving_to(target) && target != leadership_.group().id() && target != kTopGroup;
 }
 
 // Cuts a range short at the first move that begins inside it.
@@ -63,6 +69,10 @@ void Mover::receive(const pb::MoveMessage& message) {
   const GroupId sender{message.sender().group()};
   for (auto& [target, move] : moves_) {
     if (move.stage == Stage::kAsking && sender == target && message.has_agree()) {
+      if (!message.agree() && !move.purpose.spares.empty()) {
+        move.spare_at = Instant{};
+        continue;
+      }
       if (!message.agree() && move.purpose.reason == pb::Handover::HOT) {
         decliners_.push_back(target);
       }
@@ -71,12 +81,18 @@ void Mover::receive(const pb::MoveMessage& message) {
                message.has_outcome() && message.outcome().number() == partner(target).last_sent) {
       move.outcome = message.outcome();
       move.enter(move.outcome.has_route() ? Stage::kRecording : Stage::kEnding);
-      if (move.outcome.has_route()) routes_.learn(move.outcome.route());
+      if (move.outcome.has_route()) note_adoption(target, move);
     } else if (move.stage == Stage::kRecording && message.has_recorded() &&
                serialize(message.recorded()) == serialize(move.outcome.route())) {
       move.enter(Stage::kEnding);
     }
   }
+}
+
+void Mover::note_adoption(GroupId target, const Move& move) {
+  routes_.learn(move.outcome.route());
+  if (move.purpose.burden.load() > 0)
+    move_channel_.announce(routing::make_route(move.range, {target, move.outcome.route().epoch()}));
 }
 
 Instant Mover::turn(Instant now) {
@@ -97,6 +113,7 @@ Instant Mover::turn(Instant now) {
     }
   }
 
+  turn_to_spares(now);
   Instant wake = kNever;
   for (auto& [target, move] : moves_) {
     for (std::optional<Stage> before; before != move.stage;) {
@@ -106,10 +123,27 @@ Instant Mover::turn(Instant now) {
     const bool held = std::exchange(move.held_operations, move.holds_operations());
     unblocked_ |= held && !move.held_operations;
     const Instant again = move.ask_at > now ? move.ask_at : now + settings_.move_retry;
-    wake = std::min(wake, again);
+    wake = std::min({wake, again, move.spare_at});
   }
   remove_finished();
   return wake;
+}
+
+void Mover::turn_to_spares(Instant now) {
+  for (auto next = moves_.begin(); next != moves_.end();) {
+    const auto each = next++;
+    if (now < each->second.spare_at) continue;
+    auto entry = moves_.extract(each);
+    std::vector<GroupId>& spares = entry.mapped().purpose.spares;
+    std::erase_if(spares, [&](GroupId spare) { return !can_move_to(spare); });
+    if (!spares.empty()) {
+      RT_REACHED("move: a spare target was asked");
+      entry.key() = spares.back();
+      spares.pop_back();
+    }
+    entry.mapped().enter(Stage::kAsking);
+    moves_.insert(std::move(entry));
+  }
 }
 
 void Mover::remove_finished() {
@@ -141,6 +175,12 @@ bool Mover::is_held(Position at) const {
   });
 }
 
+bool Mover::is_shedding_load(Instant now) const {
+  return std::ranges::any_of(moves_, [&](const auto& entry) {
+    return entry.second.purpose.urgent && now < entry.second.give_up_at;
+  });
+}
+
 bool Mover::is_adopted_by(GroupId target) const {
   const auto move = moves_.find(target);
   return move != moves_.end() && move->second.outcome.has_route();
@@ -158,6 +198,8 @@ void Mover::advance(GroupId target, Move& move, Instant now) {
       if (now < move.ask_at) return;
       move.purpose.burden.set_source_time_ms(leadership_.time_ms());
       *ask(target, move, now).mutable_ask() = move.purpose.burden;
+      if (!move.purpose.spares.empty())
+        move.spare_at = now + settings_.move_retry / kSparesPerRetry;
       return;
     case Stage::kAgreed:
       return seal(target, move);

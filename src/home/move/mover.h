@@ -6,7 +6,8 @@
 // There is no coordinator. These are the steps, and the entries that they log (group/group.h):
 //
 //   1. Ask. The source measures the slice, which also brings it into memory, and asks whether the
-//      target will take it. Nothing is logged, and the answer binds neither side.
+//      target will take it. Nothing is logged, and the answer binds neither side. So an urgent
+//      move whose target declines, or is slow, simply asks another.
 //   2. Seal. The source logs `Seal`. That cuts the slice out as a branch of its own and gives the
 //      move a number. Operations on it now wait.
 //   3. Offer. The source sends the slice until it hears the outcome. The target logs `Adopt`, and
@@ -71,6 +72,8 @@ struct Purpose {
   // The server is saturated. Serving the slice meanwhile would make every step wait out a long
   // turn, and lose more than it gained, so its operations wait from the start.
   bool urgent = false;
+  // Groups to ask in turn, from the last, if the target declines or is slow to answer.
+  std::vector<GroupId> spares;
 };
 
 class Mover {
@@ -98,6 +101,8 @@ class Mover {
   bool is_leaving(Position at) const;
   // Whether the position is in a move that its operations must wait for.
   bool is_held(Position at) const;
+  // Whether an urgent move is under way, and has not yet taken unduly long.
+  bool is_shedding_load(Instant now) const;
   // Whether some move has stopped holding up its operations since the last call.
   bool take_unblocked() { return std::exchange(unblocked_, false); }
   // Whether the target is known to own what is sealed for it.
@@ -136,6 +141,8 @@ class Mover {
     Stage stage = Stage::kMeasuring;
     // Before the seal, a move that gets nowhere is given up.
     Instant give_up_at = kNever;
+    // While asking: when to turn to a spare target.
+    Instant spare_at = kNever;
     // When the stage's question is next sent, and how often it has been.
     Instant ask_at{};
     int questions = 0;
@@ -153,8 +160,10 @@ class Mover {
     bool holds_operations() const;
   };
 
+  bool can_move_to(GroupId target) const;
   KeyRange short_of_moves(KeyRange range) const;
   void advance(GroupId target, Move& move, Instant now);
+  void turn_to_spares(Instant now);
   void remove_finished();
   // Returns false if the move cannot go on now.
   bool allow_for_records(Move& move, KeyRange& slice);
@@ -163,6 +172,7 @@ class Mover {
   void offer(GroupId target, Move& move, Instant now);
   void hand_over_if_unanswered(GroupId target, Move& move, Instant now);
   void end(GroupId target, Move& move);
+  void note_adoption(GroupId target, const Move& move);
   void note_handover(GroupId target, const Move& move);
   pb::MoveMessage& ask(GroupId group, Move& move, Instant now);
   const group::Partner& partner(GroupId target) const {

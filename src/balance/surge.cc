@@ -1,0 +1,172 @@
+#include "balance/surge.h"
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+
+namespace roamtree::balance {
+namespace {
+
+using End = Move::End;
+using Server = Situation::Server;
+
+// The work of one slice. Its target can bear twice that, and still clear a backlog in less time
+// than it took to build up.
+constexpr float kWorkPerSlice = 0.25F;
+// Callers tell of their queues only after a first answer, so a surge that seems small may be large.
+constexpr float kLeastSlices = 12;
+// A greater surge gets larger slices, since each costs its source a little time.
+constexpr float kMostSlices = 32;
+// A slice with less than this share of the usual work is not worth a move.
+constexpr float kLeastOfSlice = 0.1F;
+// A server that has used this share of its slack is given nothing.
+constexpr float kFull = 0.6F;
+// Homes that surge together hear of the same servers. Each takes their loads to be higher by up to
+// this, in its own way, so that they do not all choose alike.
+constexpr float kMostBias = 0.1F;
+
+struct Slice {
+  Move move;
+  // With that of the scans that would come into it from the slice before.
+  float work = 0;
+};
+
+// Cuts the pieces, in order, into slices of about the `wanted` work. One may have up to `most`, if
+// that spares many scans a boundary.
+std::vector<Slice> cut(const Situation& situation, float wanted, float most) {
+  std::vector<Slice> slices;
+  size_t last_branch = 0;
+  for (const Situation::Piece& piece : situation.pieces) {
+    const Situation::Branch& branch = situation.branches[piece.branch];
+    const float work = situation.heat.work_within(piece.range);
+    const auto has_room = [&](const Slice& last) {
+      const bool is_crossed =
+          situation.heat.work_crossing(piece.range.low) > kLeastOfSlice * wanted;
+      return last.move.range.high == piece.range.low &&
+             (last.work + work / 2 <= wanted || (is_crossed && last.work + work <= most)) &&
+             last.move.pages + piece.pages <= situation.slice_pages;
+    };
+    if (slices.empty() || piece.branch != last_branch || !has_room(slices.back())) {
+      const End low = piece.range.low == branch.range.low ? End::kKept : End::kCut;
+      slices.push_back({{.source = branch.group, .range = piece.range, .low = low}});
+    }
+    last_branch = piece.branch;
+    Slice& slice = slices.back();
+    slice.move.range.high = piece.range.high;
+    slice.move.high = piece.range.high == branch.range.high ? End::kKept : End::kCut;
+    slice.move.pages += piece.pages;
+    slice.work += work;
+  }
+  std::erase_if(slices, [&](const Slice& slice) { return slice.work < kLeastOfSlice * wanted; });
+  for (Slice& slice : slices) {
+    if (slice.move.low == End::kCut)
+      slice.work += situation.heat.work_crossing(slice.move.range.low);
+  }
+  return slices;
+}
+
+// The servers' loads, as slices are given to them.
+class Dealer {
+ public:
+  // `kept` is the planning server's load without any of the slices.
+  Dealer(const Situation& situation, const PlanSettings& settings, float kept)
+      : situation_(situation) {
+    const float full = std::lerp(settings.comfortable_load, 1.0F, kFull);
+    for (const Server& server : situation.servers) {
+      constexpr uint64_t kSteps = 1021;
+      const auto bias = static_cast<float>((raw(server.id) ^ raw(situation.self().id)) % kSteps);
+      hands_.push_back({&server, server.load + kMostBias * bias / kSteps});
+      if (server.load < full) hands_.back().groups = server.groups;
+    }
+    hands_.front() = {&situation.self(), kept};
+  }
+
+  void keep(float work) { add(hands_.front(), work); }
+
+  // Gives the work to the server that it leaves with the least load. If that is the planning one,
+  // returns nothing.
+  std::optional<Situation::Target> give(float work) {
+    Hand* best = &hands_.front();
+    for (Hand& hand : hands_) {
+      if (!hand.groups.empty() && hand.load_with(work) < best->load_with(work)) best = &hand;
+    }
+    add(*best, work);
+    if (best->groups.empty()) return std::nullopt;
+    const GroupId group = best->groups.front();
+    best->groups = best->groups.subspan(1);
+    return Situation::Target{group, best->server->id};
+  }
+
+ private:
+  struct Hand {
+    const Server* server = nullptr;
+    float load = 0;
+    // A group takes one slice at a time.
+    std::span<const GroupId> groups;
+
+    float load_with(float work) const { return load + server->slowness * work; }
+  };
+
+  void add(Hand& home, float work) {
+    home.load = home.load_with(work);
+    for (Hand& hand : hands_) {
+      if (std::ranges::count(home.server->followers, hand.server->id) == 0) continue;
+      hand.load = hand.load_with(work * situation_.followed);
+    }
+  }
+
+  const Situation& situation_;
+  std::vector<Hand> hands_;
+};
+
+}  // namespace
+
+SurgePlan deal_out(const Situation& situation, const PlanSettings& settings) {
+  if (settings.comfortable_load >= 1) return {};
+  const Server& self = situation.self();
+  const float wanted = std::clamp(kWorkPerSlice, self.work / kMostSlices, self.work / kLeastSlices);
+  std::vector<Slice> slices = cut(situation, wanted, settings.comfortable_load);
+  std::ranges::stable_sort(slices, std::greater(), &Slice::work);
+
+  // The source must also pass on the operations that are waiting there.
+  float kept = self.load + kWorkPerSlice;
+  for (const Slice& slice : slices) kept -= situation.heat.work_within(slice.move.range);
+  Dealer dealer(situation, settings, kept);
+  SurgePlan plan;
+  for (Slice& slice : slices) {
+    // It cannot be divided, and would only saturate one server after another.
+    if (situation.heat.work_within(slice.move.range) > self.work / 2) {
+      dealer.keep(slice.work);
+    } else if (const auto target = dealer.give(slice.work)) {
+      slice.move.target = *target;
+      plan.moves.push_back(std::move(slice.move));
+    }
+  }
+  dealer.keep(self.work);
+  while (plan.spares.size() < 2 * plan.moves.size()) {
+    const auto spare = dealer.give(wanted);
+    if (!spare) break;
+    plan.spares.push_back(*spare);
+  }
+  return plan;
+}
+
+std::vector<KeyRange> hot_spans(const Situation& situation) {
+  std::vector<KeyRange> spans;
+  for (const Situation::Piece& piece : situation.pieces) {
+    if (spans.empty() || spans.back().high != piece.range.low || piece.range.low.empty())
+      spans.push_back(piece.range);
+    spans.back().high = piece.range.high;
+  }
+  // A piece reaches over keys that had no traffic, into which a tail may grow.
+  for (KeyRange& span : spans) span = situation.heat.span_within(span);
+  return spans;
+}
+
+bool has_stayed_in(std::span<const KeyRange> earlier_spans, const Situation& situation) {
+  float work = 0;
+  for (const KeyRange& span : earlier_spans) work += situation.heat.work_within(span);
+  return work > situation.self().work / 2;
+}
+
+}  // namespace roamtree::balance
