@@ -41,3 +41,10 @@ An election that takes two terms therefore still costs such a group up to 2 s.
 
 **`KeepsItsExpiryTimeBetweenGroupsThatAgree`** allowed 10 ms with no time daemon. [The debt](holds-gain-every-doubt.md) that spares distant ends now covers all but the last second, in which a stamp that is already in the log might reach them.
 That exposed a debt being counted twice when a hold moved while it was due: 18 ms for a doubt of 4.
+
+## An early end that this exposed
+
+With `ROAMTREE_STORY_SEED=3`, one of 320 storms in an upgrade sold a seat at least 0.5 ms early. I first blamed rounding. In fact the anchors had moved by 8 ms, and the holds by nothing.
+A `Leap` names two times, and holds move by the part that lies beyond the group's. The home took the first from its votes, which had just gone back, since a member had woken from a pause. A later stamp was still in the log.
+Release 0.6.0 can do the same, by up to the length of the pause or a second, and catching up at once made it likelier. `Leadership::time_ms` now counts the stamps that are not yet applied, which an adoption needed too.
+`TimeInAnUpgrade.HoldsMoveWithTheTimeThoughALaterStampIsInTheLog` loses 51 ms without that.

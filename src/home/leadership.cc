@@ -14,18 +14,23 @@ const Bound kMaxBatchBytes{"bytes in a batch of writes", 16 << 10, /*least=*/1};
 }  // namespace
 
 // Nothing is stamped while the log may hold an entry that relabels the time, or owes some.
-uint64_t Leadership::stamp_ms() const {
-  return has_applied(std::max({time_set_at_, owed_at_, first_index_})) ? clocks_.earliest_ms() : 0;
+uint64_t Leadership::take_stamp_ms() {
+  if (!has_applied(std::max({time_set_at_, owed_at_, first_index_}))) return 0;
+  highest_stamp_ms_ = std::max(highest_stamp_ms_, clocks_.earliest_ms());
+  return clocks_.earliest_ms();
 }
 
 std::optional<replica::LogIndex> Leadership::propose(pb::Command& command) {
   if (!is_held()) return std::nullopt;
-  command.set_time_ms(stamp_ms());
+  command.set_time_ms(take_stamp_ms());
   using enum raft::EntryKind;
   const std::optional<replica::LogIndex> index =
       replica_.propose(serialize(command), command.has_feature_level() ? kUpgrade : kCommand);
   if (index && (command.has_keep_time() || command.has_clock_leads())) anchors_set_at_ = *index;
-  if (index && (command.keep_time().relabel_ms() != 0 || command.has_leap())) time_set_at_ = *index;
+  if (index && (command.keep_time().relabel_ms() != 0 || command.has_leap())) {
+    time_set_at_ = *index;
+    highest_stamp_ms_ = 0;
+  }
   if (index && command.adopt().slice().has_doubt()) owed_at_ = *index;
   return index;
 }
@@ -34,7 +39,7 @@ std::optional<replica::LogIndex> Leadership::propose(const group::LoggedWrite& w
   if (!is_held()) return std::nullopt;
   encoded_.clear();
   group::append_to_batch(write, encoded_);
-  const uint64_t time_ms = stamp_ms();
+  const uint64_t time_ms = take_stamp_ms();
   if (last_batch_.time_ms == time_ms && !kMaxBatchBytes.is_reached_by(last_batch_.bytes) &&
       replica_.extend(last_batch_.index, encoded_)) {
     last_batch_.bytes += encoded_.size();

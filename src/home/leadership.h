@@ -69,7 +69,9 @@ class Leadership {
   void refresh_clocks(Instant now) { clocks_.refresh(now); }
   void reread_clocks() { clocks_.reread(); }
   // The group's time as a command that is logged now will find it.
-  uint64_t time_ms() const { return std::max(group_.time().now_ms(), clocks_.earliest_ms()); }
+  uint64_t time_ms() const {
+    return std::max({group_.time().now_ms(), highest_stamp_ms_, clocks_.earliest_ms()});
+  }
   // The time that a hold counts from, if it is logged now. Empty if it must wait, as it does for
   // any change of the anchors.
   std::optional<uint64_t> hold_start_ms();
@@ -86,7 +88,7 @@ class Leadership {
   }
 
  private:
-  uint64_t stamp_ms() const;
+  uint64_t take_stamp_ms();
 
   replica::Replica& replica_;
   const group::Group& group_;
@@ -99,6 +101,8 @@ class Leadership {
   replica::LogIndex time_set_at_{};
   // The latest that adopts holds which are owed time.
   replica::LogIndex owed_at_{};
+  // Since the last relabelling. It may not be applied yet, and the votes may have gone back.
+  uint64_t highest_stamp_ms_ = 0;
   bool is_date_wanted_ = false;
 
   struct Batch {

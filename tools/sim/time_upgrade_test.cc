@@ -161,6 +161,29 @@ TEST_F(TimeInAnUpgrade, AndRebootsInTurnAfterACorrection) {
   expect_the_hold_to_end_on_time();
 }
 
+// The home stamps a write as if its followers' clocks ran on. It then finds itself ahead of their
+// votes, like the bare clock of one of them, and so relabels the time.
+TEST_F(TimeInAnUpgrade, HoldsMoveWithTheTimeThoughALaterStampIsInTheLog) {
+  const Host& home = cluster.home_of("seat").host();
+  const std::array followers = {&follower(0), &follower(1)};
+  cluster.set_wall_error(followers[0]->host(), 2h);
+  restart(*followers[0]);
+  cluster.wait(3s);
+  ASSERT_TRUE(hold(10s).ok());
+  const WallTime end = alice.get("seat").expires_at.value_or(WallTime());
+  for (SimulatedServer* server : followers) server->host().freeze();
+  cluster.wait(140ms);
+  Trap& entries = cluster.intercept(
+      [&](const Message& sent) { return sent.from == home.address() && is_replication(sent); });
+  alice.begin({.kind = check::Kind::kPut, .key = "other", .value = "w"});
+  cluster.wait(10ms);
+  for (SimulatedServer* server : followers) server->host().resume();
+  cluster.wait(80ms);
+  entries.release();
+  cluster.wait(1s);
+  EXPECT_GE((alice.get("seat").expires_at.value_or(WallTime()) - end) / 1ms, 150);
+}
+
 TEST(AnOffsetAboveZero, LastsOnlyUntilAnOlderHomeMayHaveLed) {
   pb::Timekeeping anchors;
   anchors.add_anchors()->set_offset_ms(5);
