@@ -131,6 +131,20 @@ def expiry(trial: Trial) -> Measured:
     return result_of(sale), {"gone_after_s": gone_after_s}
 
 
+def watched(trial: Trial) -> Measured:
+    """Runs without watchers and then with them, both times before a second event opens."""
+    def server_cpu_us(result: dict) -> float:
+        return result["per_operation"]["servers"]["cpu_us"]
+
+    calm = trial.run()
+    sale = trial.start_run()
+    time.sleep(float(trial.flags["--warmup"][0]))
+    figures = result_of(trial.start("watch", {name: trial.flags[name] for name in ("--seed", "--seconds")}))
+    result = result_of(sale)
+    return beside(calm, result, figures | {"calm_write_p99_ms": calm["p99_ms"]["write"],
+                                           "cpu_over_calm": server_cpu_us(result) / server_cpu_us(calm)})
+
+
 def overload(trial: Trial) -> Measured:
     capacity = known_or_found_capacity(trial)
     result = trial.run({"--rate": [capacity / 2], "--seconds": [CALM_S + OVERLOAD_S + AFTER_S],
@@ -199,5 +213,7 @@ ROWS = {
                     f"{FAR} --clients 20 --find-capacity --workload payments", "capacity"),
     "expiry": Row("A million scattered holds end in one second",
                   f"{DENSE} --rate 50000 --warmup 3 --seconds 10", "gone_after_s", expiry),
+    "watch": Row("400 watchers of the hottest event, at 850,000",
+                 f"{DENSE} --rate 850000 --warmup 5 --seconds 20", "watch_p99_ms", watched),
     "overload": Row("Three times the capacity for 30 s", DENSE, "served_over_capacity", overload),
 }

@@ -28,6 +28,7 @@ int hold(const Settings& settings, const Holds& holds);
 int load(const Settings& settings);
 int count(const Settings& settings);
 int run(const Settings& settings);
+int watch(const Settings& settings, uint32_t count);
 // With no `plot_directory`, the plots go beside the first file.
 int report(const std::vector<std::string>& paths, const std::string& plot_directory, bool json);
 

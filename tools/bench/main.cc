@@ -168,6 +168,14 @@ void add_hold_options(CLI::App& app, Holds& holds) {
   app.add_option("--until", holds.until_s, "That second, counted from 1970")->required();
 }
 
+void add_watch_options(CLI::App& app, Settings& settings, uint32_t& watchers) {
+  add_index_options(app, settings);
+  app.add_option("--watchers", watchers, "Clients, each of 1,024 seats")
+      ->check(CLI::Range(1, 10'000));
+  app.add_option("--seconds", settings.seconds)->check(CLI::Range(1, 3600));
+  app.add_option("--seed", settings.workload.seed, "That of the run whose first event to watch");
+}
+
 // Replaying a seed on the same index repeats its writes, so that fewer of them change anything.
 uint64_t new_seed(const Settings& settings) {
   if (settings.part.of > 1) return settings.start_at.value_or(1);
@@ -226,6 +234,10 @@ int dispatch(int argc, char** argv) {
   add_run_options(*running, settings);
   Holds holds;
   add_hold_options(*holding, holds);
+  uint32_t watchers = 400;
+  CLI::App* watching =
+      app.add_subcommand("watch", "Time how soon watchers of a hot event see a change");
+  add_watch_options(*watching, settings, watchers);
   Buying buying;
   CLI::App* selling = app.add_subcommand("buy", "Buy four seats with an order, in a closed loop");
   add_buy_options(*selling, settings, buying);
@@ -261,6 +273,8 @@ int dispatch(int argc, char** argv) {
   if (command.count("--keys") == 0) {
     settings.workload.keys = default_keys(settings.workload);
   }
+  require(!*watching || settings.workload.name == "onsale", "`watch` is for --workload onsale.");
+  if (*watching) return watch(settings, watchers);
   if (*holding) return hold(settings, holds);
   if (running->count("--seed") == 0) settings.workload.seed = new_seed(settings);
   return *loading ? load(settings) : *counting ? count(settings) : check_and_run(settings);

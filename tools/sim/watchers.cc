@@ -78,6 +78,7 @@ void Watchers::returned(Watcher& watcher, Watched watched) {
   }
   if (!watched.result.ok()) {
     last_refusal_ = watched.result.message;
+    spdlog::debug("A watch was refused: {}", last_refusal_);
     return;
   }
   WatchRecord& record = *watcher.record;
