@@ -130,9 +130,13 @@ void StreamService::read(const pb::Continuation& continuation) {
   Counters& counters = responder_.counters();
   const pb::ChangeRequest request = request_of(continuation);
   const std::optional<group::Cursor> from = find_cursor(request);
+  pb::Reply& reply = responder_.answer(leadership_, continuation);
+  // A group that was founded after a rescue knows its era only from its keys (eras.h). One that has
+  // none can only lead a reader on to other groups, so it is believed in any era.
+  if (leadership_.group().branch_count() == 0) reply.set_era(continuation.era());
   if (!from) {
     counters.stream_cursors_lost++;
-    return responder_.answer(leadership_, continuation).set_status(pb::Reply::NO);
+    return reply.set_status(pb::Reply::NO);
   }
   const KeyRange range{continuation.key(), request.bound()};
   renew(range);
@@ -153,7 +157,7 @@ void StreamService::read(const pb::Continuation& continuation) {
   set_cursor(to, batch);
   if (to == stream_.log().end()) describe_end(range, batch);
   counters.stream_reads++;
-  serialize(batch, *responder_.answer(leadership_, continuation).mutable_value());
+  serialize(batch, *reply.mutable_value());
 }
 
 // A sealed key may be changing in another group already, and a pinned one may yet get a change that
