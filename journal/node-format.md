@@ -75,7 +75,7 @@ all over the program. Debian 12's library has 426 instructions on 512-bit regist
 | Packing 20 rows | 3.6 µs | 0.43 µs |
 | Bulk load | 4.3 million rows a second | 15 million |
 
-Nothing in the process should include `xxh_x86dispatch.h`.
+Only `base/checksum.cc` may include `xxh_x86dispatch.h`, since it [clears them afterwards](cost-of-a-turn.md#checksums).
 
 ## What the tests found
 

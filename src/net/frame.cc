@@ -1,17 +1,13 @@
 #include "net/frame.h"
 
 #include <fmt/format.h>
-#include <xxhash.h>
-// This makes XXH3_64bits use the widest vectors that the processor has. The result is the same.
-#ifdef __x86_64__
-#include <xxh_x86dispatch.h>
-#endif
 
 #include <algorithm>
 #include <bit>
 #include <cstring>
 #include <utility>
 
+#include "base/checksum.h"
 #include "base/network.h"
 
 namespace roamtree::net {
@@ -32,9 +28,7 @@ uint32_t pop_number(std::string_view& bytes) {
   return number;
 }
 
-uint32_t checksum_of(std::string_view packet) {
-  return static_cast<uint32_t>(XXH3_64bits(packet.data(), packet.size()));
-}
+uint32_t checksum_of(std::string_view packet) { return static_cast<uint32_t>(xxh3_of(packet)); }
 
 }  // namespace
 

@@ -5,8 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include <xxhash.h>
-
+#include "base/checksum.h"
 #include "store/status.h"
 #include "tree/encoding.h"
 
@@ -19,9 +18,7 @@ inline constexpr uint16_t kFormatVersion = 2;
 // The error for `what`, which is in a later format than this program reads.
 Status newer_format(std::string_view what, uint16_t version);
 
-inline uint64_t checksum(std::string_view bytes, uint64_t seed = 0) {
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
-}
+inline uint64_t checksum(std::string_view bytes, uint64_t seed = 0) { return xxh3_of(bytes, seed); }
 
 template <typename T>
 void put(std::string& to, const T& value) {

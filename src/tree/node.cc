@@ -1,12 +1,9 @@
 #include "tree/node.h"
 
-// Not xxh_x86dispatch.h: Debian 12's leaves the vector registers dirty, which slows all code after
-// it (journal/node-format.md).
-#include <xxhash.h>
-
 #include <new>
 
 #include "base/check.h"
+#include "base/checksum.h"
 #include "tree/search.h"
 
 namespace roamtree::tree {
@@ -20,6 +17,17 @@ bool read_child(std::string_view value, Summary& summary) {
   if (value.size() < sizeof(NodeId) || load<NodeId>(value.data()) == kNoNode) return false;
   value.remove_prefix(sizeof(NodeId));
   return take_varint(value, summary.nodes) && take_varint(value, summary.pages) && value.empty();
+}
+
+// For two suffixes in a node, where at least the checksum follows each. Most are short, and then a
+// call to memcmp would cost more than its work.
+bool ascend(std::string_view first, std::string_view second) {
+  const size_t size = first.size();
+  if (size != second.size() || size == 0 || size > sizeof(uint64_t)) return first < second;
+  const auto number = [size](std::string_view suffix) {
+    return __builtin_bswap64(load<uint64_t>(suffix.data())) >> 8 * (sizeof(uint64_t) - size);
+  };
+  return number(first) < number(second);
 }
 
 }  // namespace
@@ -81,7 +89,7 @@ Child Node::child_at(size_t index) const {
   return {child_id(index), {key_at(index), last ? std::string(high()) : key_at(index + 1)}};
 }
 
-uint64_t Node::compute_checksum() const { return XXH3_64bits(data(), size_ - kChecksumBytes); }
+uint64_t Node::compute_checksum() const { return xxh3_of({data(), size_ - kChecksumBytes}); }
 
 void Node::store_checksum() const {
   put_fixed(const_cast<char*>(data()) + size_ - kChecksumBytes, compute_checksum());
@@ -94,13 +102,15 @@ Summary Node::summary_of(size_t index) const {
 
 uint64_t Node::find_earliest_expiry() const {
   uint64_t earliest = kNoExpiry;
-  for (size_t index = 0; index < count(); ++index) {
-    earliest = earlier_expiry(earliest, expiry_at(index));
+  const Entries all = all_entries();
+  for (size_t index = count(); index-- > 0;) {
+    earliest = earlier_expiry(earliest, all[index].expiry);
   }
   return earliest;
 }
 
 Summary Node::summarise() const {
+  if (is_leaf()) return {1, pages(), find_earliest_expiry()};
   Summary total{.nodes = 1, .pages = pages()};
   for (size_t index = 0; index < count(); ++index) {
     const Summary part = summary_of(index);
@@ -162,8 +172,9 @@ std::string_view Node::frame_error() const {
 }
 
 std::string_view Node::entry_error() const {
+  const Entries all = all_entries();
   for (size_t index = 0; index < count(); ++index) {
-    std::string_view rest = raw_entries(index, index + 1);
+    std::string_view rest(all.start_of(index), all.start_of(index + 1));
     uint64_t tag = 0;
     if (!take_varint(rest, tag)) return "an entry is cut short";
     const uint64_t key_size = tag >> 1;
@@ -182,8 +193,12 @@ std::string_view Node::entry_error() const {
 std::string_view Node::order_error() const {
   if (!is_below(low(), high())) return "its fences are out of order";
   if (!is_leaf() && !key_is(0, low())) return "its first child is not at its low fence";
-  for (size_t index = 1; index < count(); ++index) {
-    if (entry_at(index - 1).suffix >= entry_at(index).suffix) return "its keys are out of order";
+  const Entries all = all_entries();
+  std::string_view previous;
+  for (size_t index = 0; index < count(); ++index) {
+    const std::string_view suffix = all[index].suffix;
+    if (index > 0 && !ascend(previous, suffix)) return "its keys are out of order";
+    previous = suffix;
   }
   if (lower_bound(low()) != 0 || count_below(high()) != count()) {
     return "a key is outside its fences";
