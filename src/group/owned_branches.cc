@@ -24,27 +24,13 @@ std::optional<uint64_t> count_rows(tree::NodeSource& nodes, NodeId id) {
 
 }  // namespace
 
-void OwnedBranches::make_index() const {
-  std::optional<const OwnedBranch*> first;
-  Index::Flat::Boundaries boundaries;
-  for (const auto& [low, owned] : by_low_) {
-    (low.empty() ? first : boundaries.emplace_back(low, std::nullopt).second) = &owned;
-  }
-  index_.flat.emplace(first, boundaries);
-}
-
 OwnedBranches::Map& OwnedBranches::change_map() {
-  index_ = {};
+  index_.drop();
   return by_low_;
 }
 
 const OwnedBranch* OwnedBranches::find(Position at) const {
-  if (!index_.flat && ++index_.searches_without > by_low_.size()) make_index();
-  if (const auto owned = index_.flat ? index_.flat->find(at.key) : std::nullopt) {
-    return at.within({}, high_of(**owned)) ? *owned : nullptr;
-  }
-  const auto found = find_interval(by_low_, at, high_of);
-  return found == by_low_.end() ? nullptr : &found->second;
+  return index_.find(by_low_, at, high_of);
 }
 
 OwnedBranch* OwnedBranches::find(Position at) {

@@ -13,7 +13,7 @@
 #include <string>
 
 #include "proto/group.pb.h"
-#include "routing/route_index.h"
+#include "routing/interval_index.h"
 #include "tree/edit.h"
 
 namespace roamtree::group {
@@ -78,29 +78,13 @@ class OwnedBranches {
   void restore(const pb::SavedGroup& saved);
 
  private:
-  // Leads quickly to the only branch that can hold a key. It points into the map, so a copy begins
-  // without one. It is made after as many searches as the map has entries.
-  struct Index {
-    using Flat = routing::RouteIndex<const OwnedBranch*>;
-    Index() = default;
-    Index(const Index& /*other*/) {}
-    Index& operator=(Index /*other*/) {
-      flat.reset();
-      searches_without = 0;
-      return *this;
-    }
-    std::optional<Flat> flat;
-    size_t searches_without = 0;
-  };
-
-  void make_index() const;
   // For whatever adds or erases an entry. This drops the index.
   Map& change_map();
   std::optional<uint64_t> give_up(tree::Edit& edit, const KeyRange& range);
   void put(OwnedBranch owned);
 
   Map by_low_;
-  mutable Index index_;
+  mutable routing::IntervalIndex<Map> index_;
   std::map<GroupId, Partner> partners_;
 };
 

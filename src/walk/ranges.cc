@@ -63,8 +63,8 @@ void History::note_offer(const pb::Offer& offer, float reads_remembered) {
 }
 
 Range* Ranges::find(Position at) {
-  const auto found = find_interval(ranges_, at, high_of);
-  return found == ranges_.end() ? nullptr : found->second.get();
+  const std::unique_ptr<Range>* found = index_.find(ranges_, at, high_of);
+  return found == nullptr ? nullptr : found->get();
 }
 
 Access Ranges::describe(const Range& range, const Mirror::Leaf* leaf) const {
@@ -140,6 +140,7 @@ Range* Ranges::find_or_add(const pb::Offer& offer) {
                       [&](const auto& old) { bytes_ -= bytes_of(*old); });
     auto added = std::make_unique<Range>(Range{.mirror = Mirror({offer.low(), offer.high()})});
     range = ranges_.emplace(offer.low(), std::move(added)).first->second.get();
+    index_.drop();
     bytes_ += bytes_of(*range);
   }
   range->group = GroupId{offer.group()};
@@ -171,6 +172,7 @@ void Ranges::forget(Position at) {
   if (found == ranges_.end()) return;
   bytes_ -= bytes_of(*found->second);
   ranges_.erase(found);
+  index_.drop();
 }
 
 void Ranges::end_turn(Instant now) {
@@ -187,6 +189,7 @@ void Ranges::sweep() {
     Range& range = *entry.second;
     if (++range.idle_sweeps > kMostIdleSweeps) {
       bytes_ -= bytes_of(range);
+      index_.drop();
       return true;
     }
     if (range.mirror.leaf_count() > 0) least_heat = std::min(least_heat, range.heat);

@@ -19,6 +19,7 @@
 #include "base/era.h"
 #include "base/ids.h"
 #include "flow/meter.h"
+#include "routing/interval_index.h"
 #include "walk/environment.h"
 #include "walk/mirror.h"
 #include "walk/policy.h"
@@ -139,6 +140,7 @@ class Ranges {
   WalkerCounters& counters_;
 
   absl::btree_map<std::string, std::unique_ptr<Range>> ranges_;
+  routing::IntervalIndex<decltype(ranges_)> index_;
   size_t bytes_ = 0;
   uint64_t turn_ = 1;
   Instant next_sweep_{};

@@ -54,7 +54,7 @@ Witnesses::Word& Witnesses::Group::word_of(PeerId witness) {
 
 void Witnesses::note_other_read(PeerId home, GroupId group) {
   last_read_ = {group, home};
-  if (local_homes_ == nullptr && directory_.gap() > 0ns) return;
+  if (directory_.gap() > 0ns && !is_own_witness(group)) return;
   auto found = groups_.find(group);
   if (found == groups_.end()) {
     if (group == kTopGroup || !directory_.lists(group, home)) return;
@@ -65,6 +65,10 @@ void Witnesses::note_other_read(PeerId home, GroupId group) {
   known.read_in = transport_.next_flush();
   known.home = home;
   read_.emplace_back(group, home);
+}
+
+bool Witnesses::is_own_witness(GroupId group) const {
+  return local_homes_ != nullptr && local_homes_->term_digest(group) != 0;
 }
 
 Instant Witnesses::ask(Instant now) {
@@ -81,12 +85,10 @@ Instant Witnesses::ask(Instant now) {
 
 // A follower that is sent a packet anyway comes first, and then the quicker one.
 void Witnesses::choose_witnesses(GroupId id, PeerId home, Instant now) {
-  const bool is_own_witness = local_homes_ != nullptr && local_homes_->term_digest(id) != 0;
   const bool may_ask = directory_.gap() == 0ns;
-  if (!is_own_witness && !may_ask) return;
   const std::vector<PeerId> members = directory_.members_of(id);
   if (members.size() < 2) return;
-  const size_t wanted = members.size() / 2 - (is_own_witness ? 1 : 0);
+  const size_t wanted = members.size() / 2 - (is_own_witness(id) ? 1 : 0);
   if (wanted > 0 && !may_ask) return;
 
   Group& group = groups_[id];

@@ -101,6 +101,7 @@ class Witnesses {
   enum class Verdict { kConfirms, kDenies, kTooLate, kAwaited, kNotAsked };
 
   void note_other_read(PeerId home, GroupId group);
+  bool is_own_witness(GroupId group) const;
   void choose_witnesses(GroupId id, PeerId home, Instant now);
   void ask(Word& word, GroupId id, Instant now);
   void answer_questions(const pb::Packet& packet);
