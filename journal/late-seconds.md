@@ -63,7 +63,7 @@ A sync costs about 48 µs of CPU, four fifths of it inside the system call. So i
 | At least 0.9 ms between syncs | 11.8 µs an operation against 13.3, but a write's p50 was 4.9 ms against 3.7, on a noisier host. So there is no such wait while links have no gap. Under a gap it is three quarters of that, which was not measured alone |
 | The spare's batches of 64 KB, not 2 | No CPU saved, and five times as many turns of over 4 ms, since a batch is applied at once. They are 8 KB, which was not measured alone |
 | No spare at all, two runs each | A write's p50 3.1 ms against 3.3, and its p99 6.2 against 7.2 and 7.5, for 2.5% more CPU and 5% more packets |
-| No spare for a group whose commits overlap and take under 3 ms | A write's p99 was 8.7 against 14.4 in a noisy pair of runs, and 8.1 against 7.6 in a quieter one. At 1.7M, lookups were slower. The commit *Commit with the quicker follower where packets are cheap* has it, and the next removes it |
+| No spare for a group whose commits overlap and take under 3 ms | A write's p99 was 8.7 against 14.4 in a noisy pair of runs, and 8.1 against 7.6 in a quieter one. At 1.7M, lookups were slower. Commit fad3ee4 has it, and 721457d removes it |
 
 So the spare stays. Doing without it everywhere would add packets where they are dearest. Doing so only while the directory states no gap is the next thing to try.
 

@@ -93,6 +93,34 @@ TEST_F(LoadBudget, WhilePacketsAreCheapNoLinkWaitsHoweverBusyItsEndsAre) {
   EXPECT_LE(offer(put, 130us).median, 2 * kRoundTrip + kSlack);
 }
 
+TEST_F(LoadBudget, SlowSyncsDelayWritesAndNotReads) {
+  constexpr Duration kSync = 30ms;
+  for (const bool are_packets_dear : {false, true}) {
+    if (are_packets_dear) make_packets_dear();
+    for (SimulatedServer& server : cluster.servers()) {
+      server.set_disk_behaviour({.min_latency = kSync, .max_latency = kSync});
+    }
+    const auto writes = std::make_shared<std::vector<Duration>>();
+    for (Duration delay{}; delay < kLength; delay += 1ms) {
+      cluster.world().scheduler.after(delay, [this, writes] {
+        cluster.clients()[0].begin(put, [writes](const Call& ended) {
+          if (ended.result.ok()) writes->push_back(ended.end - ended.start);
+        });
+      });
+    }
+    EXPECT_LE(offer(lookup, 130us).median,
+              (are_packets_dear ? 3 * kRoundTrip + 3 * kGap / 2 : kRoundTrip) + kSlack);
+    ASSERT_TRUE(cluster.wait_until([&] { return std::ssize(*writes) == kLength / 1ms; }));
+    EXPECT_GT(std::ranges::min(*writes), kSync);
+  }
+}
+
+TEST_F(LoadBudget, AFewCallersOfOneKeyGetNoRelaysHoweverBusyTheyKeepItsHome) {
+  cluster.home_of("seat").host().claim_for_each_turn(100us);
+  for (Duration spent{}; spent < 3s; spent += kLength) offer(lookup, 50us);
+  EXPECT_EQ(total_of("relayed", cluster), 0);
+}
+
 TEST_F(LoadBudget, WhileTheyAreDearTheyDoNotGrowWithTheRate) {
   make_packets_dear();
   offer(lookup, 70us);
