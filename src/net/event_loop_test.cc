@@ -278,6 +278,11 @@ TEST(EventLoop, ABusyTurnReadsFavouredLinksFirstAndLast) {
   busy.packets.clear();
   busy.run_until([] { return true; });
   EXPECT_THAT(busy.packets, ElementsAre("early", "head start", "request", "late"));
+
+  busy.in_head_start = [&] { send(client, "request"); };
+  busy.packets.clear();
+  busy.run_until([] { return true; });
+  EXPECT_THAT(busy.packets, ElementsAre("head start", "request"));
 }
 
 TEST(EventLoop, DialsByName) {

@@ -1,7 +1,6 @@
 #include "net/sender.h"
 
 #include <pthread.h>
-#include <sched.h>
 
 #include <algorithm>
 #include <iterator>
@@ -16,11 +15,6 @@ constexpr Duration kJudgementInterval = 50ms;
 constexpr Duration kTimeForBatch = 1500us;
 // How long the thread is left alone after it has been late with most of its batches.
 constexpr Duration kRest = 1s;
-
-bool may_use_several_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) != 0 || CPU_COUNT(&cores) > 1;
-}
 
 }  // namespace
 
@@ -52,7 +46,18 @@ void Sender::judge(Instant now, Duration loop_busy) {
   if (2 * std::exchange(late_batches_, 0) > std::exchange(batches_, 0) + 1) {
     rests_until_ = now + kRest;
   }
-  is_used_ = share >= least_share_ && now >= rests_until_ && may_use_several_cores();
+  is_used_ = share >= least_share_ && now >= rests_until_ &&
+             sched_getaffinity(0, sizeof cores_, &cores_) == 0 && CPU_COUNT(&cores_) > 1;
+}
+
+// A kernel in a virtual machine often runs a thread on the core of the one that woke it, although
+// others are idle.
+void Sender::keep_off_this_core() {
+  const int core = sched_getcpu();
+  if (core < 0 || std::exchange(avoided_core_, core) == core) return;
+  cpu_set_t others = cores_;
+  CPU_CLR(core, &others);
+  pthread_setaffinity_np(thread_.native_handle(), sizeof others, &others);
 }
 
 void Sender::start(Instant now) {
@@ -65,6 +70,7 @@ void Sender::start(Instant now) {
     std::ranges::move(added_, std::back_inserter(queue_));
   }
   added_.clear();
+  keep_off_this_core();
   has_work_.notify_one();
 }
 

@@ -8,6 +8,8 @@
 // Only the loop's thread may call this.
 #pragma once
 
+#include <sched.h>
+
 #include <atomic>
 #include <condition_variable>
 #include <deque>
@@ -50,12 +52,16 @@ class Sender {
   // Needs `lock`, and gives it up meanwhile.
   void write_queue(std::unique_lock<std::mutex>& lock);
   void judge(Instant now, Duration loop_busy);
+  void keep_off_this_core();
 
   const Clock& clock_;
   const double least_share_;
   std::vector<std::shared_ptr<Outlet>> added_;
   uint64_t writes_ = 0;
   bool is_used_ = false;
+  // The cores that the loop may use, and the one of them that the thread may not.
+  cpu_set_t cores_{};
+  int avoided_core_ = -1;
   // When the thread should have emptied the queue; or kNever.
   Instant due_at_ = kNever;
 

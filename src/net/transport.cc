@@ -234,6 +234,11 @@ Instant Transport::flush() {
   const Instant now = clock_.now();
   flushed_at_ = now;
   if (meter_.end_turn(now, network_.loop_times())) set_cluster_gap(cluster_gap_);
+  // All of a turn's calls wait for the packets between replicas, and only a few for any other.
+  if (!address_.empty()) {
+    std::ranges::partition(scheduled_,
+                           [&](PeerId id) { return !peer_for(id).packet.replication().empty(); });
+  }
   Instant next_due = kNever;
   std::erase_if(scheduled_, [&](PeerId id) {
     Peer& peer = peer_for(id);

@@ -9,6 +9,7 @@ size_t deliver_in_stages(Process& process, Turns::Inputs& inputs) {
   size_t arrivals = inputs.deliver_favoured(process);
   arrivals += inputs.run_posted();
   process.head_start();
+  inputs.poll();
   arrivals += inputs.deliver(process);
   inputs.poll();
   return arrivals + inputs.deliver_favoured(process);
