@@ -12,6 +12,8 @@ constexpr Duration kLongestContradiction = 3s;
 constexpr size_t kMostContradictions = 1024;
 // Putting so many routes into the index costs about what it saves one lookup.
 constexpr size_t kRoutesIndexedPerFind = 2;
+// Each change moves half of the index, so it is dropped once a leaf has brought this many.
+constexpr size_t kMostChangesIndexed = 16;
 
 std::string_view high_of(const Routes::Stretch& stretch) { return stretch.high; }
 
@@ -130,14 +132,33 @@ bool Routes::learn(const pb::Route& route) {
 }
 
 bool Routes::learn(const tree::Node& top_leaf) {
-  bool changed = false;
+  size_t changes = 0;
+  // Where the row before went in, if it filled part of a hole.
+  std::optional<Map::iterator> previous;
+  KeyRange range{.high = top_leaf.count() > 0 ? top_leaf.key_at(0) : ""};
   for (size_t row = 0; row < top_leaf.count(); row++) {
     const bool last = row + 1 == top_leaf.count();
-    const KeyRange range{top_leaf.key_at(row),
-                         last ? std::string(top_leaf.high()) : top_leaf.key_at(row + 1)};
-    if (const auto owner = Owner::decode(top_leaf.value_at(row))) changed |= learn(range, *owner);
+    range.low.swap(range.high);
+    range.high = last ? std::string(top_leaf.high()) : top_leaf.key_at(row + 1);
+    const Owner owner = Owner::decode(top_leaf.value_at(row)).value_or(Owner{kTopGroup, 0});
+    if (previous && fits_after(*previous, range, owner)) {
+      previous = map_.try_emplace(std::next(*previous), range.low, Stretch{range.high, owner});
+      continue;
+    }
+    previous.reset();
+    if (!learn(range, owner) || ++changes < kMostChangesIndexed) continue;
+    drop_index();
+    previous = find_interval(map_, Position{range.low}, high_of);
   }
-  return changed;
+  return changes > 0;
+}
+
+// Whether a route follows this one, and touches no other, and need not be joined to it.
+bool Routes::fits_after(Map::const_iterator route, const KeyRange& range, Owner owner) const {
+  const auto next = std::next(route);
+  return owner.group != kTopGroup && owner != route->second.owner &&
+         route->second.high == range.low && range.low < range.high &&
+         (next == map_.end() || range.high < next->first);
 }
 
 void Routes::yield_if_contradicted(const tree::Node& top_leaf, Position at, Instant now) {

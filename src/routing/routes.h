@@ -65,6 +65,7 @@ class Routes {
   const Map& all() const { return map_; }
 
  private:
+  bool fits_after(Map::const_iterator route, const KeyRange& range, Owner owner) const;
   void build_index() const;
   void update_index(const Map::value_type& route);
   void drop_index();
