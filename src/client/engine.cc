@@ -114,6 +114,40 @@ void Engine::receive(LinkId from, std::string_view bytes) {
 void Engine::heed(const pb::TopologyNotice& notice, PeerId server) {
   discovery_.catch_up(server, notice.directory_version());
   walker_.relays().transfer(server, PeerId{notice.take_relay()});
+  directory_.note_successors(notice);
+  repeat_calls_for(notice);
+}
+
+// Group 0 if the call awaits no home.
+GroupId Engine::awaited_group_of(const PendingCall& pending) {
+  if (pending.sent_to) return pending.sent_to->group;
+  if (!pending.is_passed_on || pending.backing_off) return kTopGroup;
+  continuation_.Clear();
+  pending.call->describe(continuation_);
+  const auto owner = walker_.routes().find(walk::position_of(continuation_));
+  return owner ? owner->group : kTopGroup;
+}
+
+// These repeats need no budget, since the former leader can answer none of the calls.
+void Engine::repeat_calls_for(const pb::TopologyNotice& notice) {
+  absl::flat_hash_map<GroupId, PeerId> successors;
+  for (const pb::TopologyNotice::Successor& successor : notice.successors()) {
+    const GroupId group{successor.group()};
+    const PeerId server{successor.server()};
+    if (successor.replaces_silent_leader() && directory_.leader_of(group) == server) {
+      successors[group] = server;
+    }
+  }
+  if (successors.empty()) return;
+  for (const uint64_t serial : pending_calls_.serials()) {
+    PendingCall* pending = pending_calls_.find(serial);
+    if (pending == nullptr || is_too_late(*pending, heard_at_)) continue;
+    const auto successor = successors.find(awaited_group_of(*pending));
+    if (successor == successors.end()) continue;
+    if (pending->sent_to && pending->sent_to->home == successor->second) continue;
+    RT_REACHED("client: a call was repeated at a silent leader's successor");
+    attempt(*pending);
+  }
 }
 
 // A repeat is an attempt like any other. The first may still be answered, and a write stays in

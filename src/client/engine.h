@@ -205,6 +205,8 @@ class Engine final : public Process, private walk::Caller {
   void skip_top();
   void heed(const pb::TopologyNotice& notice, PeerId server);
   void repeat_calls_at(PeerId relay, Instant now);
+  GroupId awaited_group_of(const PendingCall& pending);
+  void repeat_calls_for(const pb::TopologyNotice& notice);
   void take_home_time(PendingCall& pending, const pb::Reply& reply);
 
   // As walk::Caller.

@@ -108,6 +108,7 @@ void Engine::attempt(PendingCall& pending) {
   pending.queued = false;
   leave_window(pending);
   pending.backing_off = false;
+  pending.is_passed_on = false;
   if (pending.call->should_give_up()) return give_up(pending);
   if (pending.write.in_doubt.empty()) pending.too_old_since = kNever;
   if (pending.call->wants_request_id() && pending.may_be_redated() &&

@@ -137,6 +137,7 @@ void Engine::answered(PendingCall& pending, pb::Reply& reply) {
   if (next == Call::Next::kResume) return resume(pending, pending.attempt_of(reply.call()));
   // The scan has gone on to a home that this client did not choose.
   leave_window(pending);
+  pending.is_passed_on = true;
   pending.awaited_since = now;
   pending_calls_.set_timer(pending, std::min(now + settings_.attempt_timeout, pending.deadline));
 }

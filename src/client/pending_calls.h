@@ -75,6 +75,8 @@ struct PendingCall {
   bool backing_off = false;
   // The latest attempt waits for a place in its window.
   bool queued = false;
+  // The latest attempt has gone on from its first home.
+  bool is_passed_on = false;
   // Its answers fill their packets, and would hold up small calls at a relay.
   bool is_long_scan = false;
 

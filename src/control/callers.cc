@@ -11,6 +11,17 @@ constexpr Duration kClientLife = 2s;
 
 }  // namespace
 
+void add_notice(const pb::TopologyNotice& notice, pb::Packet& packet) {
+  if (packet.control().empty() || !packet.control().rbegin()->has_topology_notice()) {
+    packet.add_control();
+  }
+  packet.mutable_control()->rbegin()->mutable_topology_notice()->MergeFrom(notice);
+}
+
+void Callers::tell_all(const pb::TopologyNotice& notice) {
+  for (const auto& [link, client] : clients_) add_notice(notice, transport_.to(client.id));
+}
+
 void Callers::note_operations(LinkId link, PeerId sender, size_t operations) {
   if (!transport_.address_of(sender).empty()) {
     forwarded_ += operations;

@@ -14,6 +14,9 @@
 
 namespace roamtree::control {
 
+// Joins the notice to one that ends the packet already, so that many groups' news is one message.
+void add_notice(const pb::TopologyNotice& notice, pb::Packet& packet);
+
 class Callers {
  public:
   Callers(Random& random, net::Transport& transport, const routing::Directory& directory)
@@ -31,6 +34,7 @@ class Callers {
   void transfer(const pb::ClientTransfers& transfers);
   // Passes on a home's new routes to the clients whose relay this is.
   void announce(const pb::RouteAnswer& routes);
+  void tell_all(const pb::TopologyNotice& notice);
 
  private:
   struct Client {

@@ -33,6 +33,7 @@ ControlPlane::ControlPlane(const ControlSettings& settings, const Clock& clock, 
                           slow_server_detector_),
       planner_(settings_, clock, random, host, directory, gossip_),
       callers_(random, transport, directory),
+      takeovers_(transport, host, directory, callers_),
       reporter_(settings_, clock, transport, host, directory, identity_, planner_, callers_) {}
 
 void ControlPlane::receive(PeerId from, const pb::ControlMessage& message) {
@@ -65,6 +66,8 @@ void ControlPlane::receive(PeerId from, const pb::ControlMessage& message) {
       return graceful_shutdown_.receive(from, message.spared());
     case pb::ControlMessage::kSlowness:
       return slow_server_detector_.receive(from, message.slowness());
+    case pb::ControlMessage::kTopologyNotice:
+      return takeovers_.receive(message.topology_notice());
     case pb::ControlMessage::kInitRequest:
       *answer(from).mutable_verdict() = founding_.request(message.init_request());
       return;
@@ -141,7 +144,7 @@ Instant ControlPlane::turn() {
     identity_.tick();
   }
   last_turn_ = now;
-  return std::min(tick_at_, graceful_shutdown_.turn());
+  return std::min({tick_at_, graceful_shutdown_.turn(), takeovers_.turn(now)});
 }
 
 void ControlPlane::tick(Instant due) {

@@ -19,6 +19,7 @@
 #include "control/reporter.h"
 #include "control/settings.h"
 #include "control/slow_server_detector.h"
+#include "control/takeovers.h"
 
 namespace roamtree::control {
 
@@ -33,7 +34,7 @@ class ControlPlane {
 
   void receive(PeerId from, const pb::ControlMessage& message);
   // May propose commands, so call it between the host's `apply` and `flush`. Returns when there is
-  // next something to do; until then a call costs one comparison.
+  // next something to do.
   Instant turn();
 
   // The planner's latest advice; empty while there is no planner.
@@ -44,6 +45,7 @@ class ControlPlane {
   const store::Status& fatal_error() const { return gossip_.fatal_error(); }
   GracefulShutdown& graceful_shutdown() { return graceful_shutdown_; }
   Callers& callers() { return callers_; }
+  const Takeovers& takeovers() const { return takeovers_; }
 
  private:
   void receive(PeerId from, const pb::Report& report);
@@ -65,6 +67,7 @@ class ControlPlane {
   ReplicaReconciler replica_reconciler_;
   PlannerRunner planner_;
   Callers callers_;
+  Takeovers takeovers_;
   Reporter reporter_;
   Describe describer_;
   Instant tick_at_{};

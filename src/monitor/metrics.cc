@@ -48,6 +48,8 @@ constexpr auto kCounters = std::to_array<Renaming>({
     {"top_visits", "roamtree_top_visits_total", "Requests that reached the top branch's home."},
     {"rejected", "roamtree_rejected_total", "Attempts that a home gave up on or refused."},
     {"shipped_on", "roamtree_shipped_on_total", "Continuations passed on towards their home."},
+    {"leader_stalls", "roamtree_leader_stalls_total",
+     "Times that this server found a busy leader silent, and stood to replace it."},
     {"relayed", "roamtree_relayed_total", "Continuations for which this server was the relay."},
     {"mirrored_reads", "roamtree_mirrored_reads_total", "Reads that it answered from its mirrors."},
     {"mirrored_changes", "roamtree_mirrored_changes_total", "Changes replayed on its mirrors."},

@@ -107,6 +107,11 @@ bool Peers::was_heard_within(PeerId peer, Duration length) const {
   return found != nullptr && found->packet_at > latest_packet_at_ - length;
 }
 
+Instant Peers::last_heard_from(PeerId peer) const {
+  const Peer* found = find(peer);
+  return found == nullptr ? Instant{} : found->packet_at.value_or(Instant{});
+}
+
 Instant Peers::last_sent_to(PeerId peer) const {
   const Peer* found = find(peer);
   return found == nullptr ? Instant{} : found->sent_at;

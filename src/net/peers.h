@@ -57,6 +57,8 @@ class Peers {
   // Much the same as a short silence, but reads no clock: it counts to the latest packet from
   // anybody.
   bool was_heard_within(PeerId peer, Duration length) const;
+  // Both are the earliest instant if there has been no packet.
+  Instant last_heard_from(PeerId peer) const;
   Instant last_sent_to(PeerId peer) const;
   size_t backlog(PeerId peer) const;
   // These two are as in Network.

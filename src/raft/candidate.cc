@@ -25,6 +25,18 @@ Candidate::Candidate(State& state, Reason reason) : state_(state) {
   }
 }
 
+Candidate::Candidate(State& state, Duration leader_silence)
+    : state_(state),
+      pre_vote_(open_ballot()),
+      leader_silence_(leader_silence),
+      ask_at_(state.now),
+      give_up_at_(state.now + state.draw_election_timeout()) {}
+
+bool Candidate::takes_over_before(PeerId rival, LogPosition rivals_last) const {
+  return leader_silence_ > 0ns &&
+         std::pair(state_.log.last(), state_.self) > std::pair(rivals_last, rival);
+}
+
 void Candidate::receive(PeerId from, const pb::RaftMessage::VoteReply& reply) {
   if (!reply.granted() || !state_.log.membership().is_voter(from)) return;
   for (std::optional<Ballot>* ballot : {&pre_vote_, &vote_}) {
@@ -50,6 +62,7 @@ void Candidate::saw_rival(PeerId rival, LogPosition rivals_last) {
 void Candidate::poll() {
   if (state_.now >= give_up_at_) {
     pre_vote_ = open_ballot();
+    leader_silence_ = {};
     ask_at_ = state_.now;
     give_up_at_ = state_.now + state_.draw_election_timeout();
   }
@@ -75,7 +88,7 @@ void Candidate::begin_vote() {
   state_.vote_for(state_.self);
   pre_vote_.reset();
   vote_ = Ballot{.nonce = state_.random.next()};
-  lease_given_up_ = false;
+  lease_given_up_ = std::exchange(leader_silence_, {}) > 0ns;
   awaits_disk_ = true;
   ask_at_ = give_up_at_ = kNever;
 }
@@ -92,6 +105,7 @@ void Candidate::canvass(const Ballot& ballot, bool pre_vote) {
     *request.mutable_last() = to_proto(state_.log.last());
     request.set_pre_vote(pre_vote);
     request.set_lease_given_up(lease_given_up_ && !pre_vote);
+    request.set_leader_silence_us(leader_silence_ / 1us);
     request.set_nonce(ballot.nonce);
     if (state_.log.membership().leaving == state_.self) {
       *request.mutable_removal() = to_proto(state_.log.membership_since());

@@ -22,6 +22,8 @@ class Candidate {
   static bool is_eligible(const State& state);
 
   Candidate(State& state, Reason reason);
+  // Begins a takeover, as in Raft::begin_takeover.
+  Candidate(State& state, Duration leader_silence);
 
   void receive(PeerId from, const pb::RaftMessage::VoteReply& reply);
   // Notes that another candidate is campaigning in the same term, so the vote may be split. The
@@ -30,6 +32,10 @@ class Candidate {
   void saw_rival(PeerId rival, LogPosition rivals_last);
   void poll();
   Instant deadline() const { return std::min(ask_at_, give_up_at_); }
+  bool is_in_vote() const { return vote_.has_value(); }
+  // Two followers miss a stalled leader at the same moment, and would split the vote if each
+  // granted the other's pre-vote.
+  bool takes_over_before(PeerId rival, LogPosition rivals_last) const;
   bool has_won() const { return vote_ && has_quorum(*vote_); }
 
  private:
@@ -48,6 +54,8 @@ class Candidate {
   std::optional<Ballot> pre_vote_;
   std::optional<Ballot> vote_;
   bool lease_given_up_ = false;
+  // Not zero during the pre-vote of a takeover.
+  Duration leader_silence_{};
   // The vote's requests go out, and its timeout begins, once the candidate's own vote is on the
   // disk.
   bool awaits_disk_ = false;

@@ -58,6 +58,13 @@ class Chaos {
     return run();
   }
 
+  // Followers also begin takeovers at any moment, and every voter believes them.
+  std::string run_with_takeovers() {
+    takeovers_ = true;
+    group_.safety_checker.waive_leases();
+    return run();
+  }
+
   // What went wrong, or "".
   std::string run() {
     for (PeerId id : servers_) {
@@ -71,6 +78,7 @@ class Chaos {
       disturb();
       if (twins_ == Twins::kYes && random_.chance(0.3)) disturb_twins();
       if (tokens_ && random_.chance(0.3)) restart_a_process();
+      if (takeovers_ && random_.chance(0.5)) begin_takeovers();
       work_for(random_.between(0ms, random_.chance(0.3) ? 10ms : longest_gap));
       if (!group_.safety_checker.violation().empty()) return group_.safety_checker.violation();
     }
@@ -141,6 +149,14 @@ class Chaos {
         for (PeerId id : servers_) {
           if (random_.chance(0.8)) revive(group_[id]);
         }
+    }
+  }
+
+  void begin_takeovers() {
+    for (PeerId id : servers_) {
+      Server& server = group_[id];
+      if (!server.raft || server.paused || random_.chance(0.5)) continue;
+      server.raft->begin_takeover(1ms, server.clock(group_.now()));
     }
   }
 
@@ -318,6 +334,7 @@ class Chaos {
   const Twins twins_;
   const bool reads_ = false;
   bool tokens_ = false;
+  bool takeovers_ = false;
   Random& random_ = group_.random;
   const std::vector<PeerId> servers_{A, B, C, D, E, PeerId{6}};
   std::vector<PeerId> directory_{A, B, C};
@@ -353,6 +370,13 @@ TEST(Chaos, BreaksNothingAndIsRecoveredFrom) {
 
   if (count < kUsualSeeds) return;
   for (const auto& [name, hits] : Probe::counts()) EXPECT_GT(hits, 0) << name;
+}
+
+TEST(Chaos, NorDoNeedlessTakeovers) {
+  for (uint64_t seed = 0; seed < kUsualSeeds; ++seed) {
+    EXPECT_EQ(Chaos(seed, draw_settings(seed, Twins::kNo)).run_with_takeovers(), "") << seed;
+    EXPECT_EQ(Chaos(seed, Twins::kYes).run_with_takeovers(), "") << seed << ", with twins";
+  }
 }
 
 TEST(Chaos, SeedsThatOnceFailed) {

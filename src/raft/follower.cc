@@ -14,6 +14,7 @@ Follower::Follower(State& state)
       election_timer_(state.now + election_timeout_) {}
 
 void Follower::receive(PeerId from, const pb::RaftMessage::Append& append) {
+  if (stands_still()) return;
   Log& log = state_.log;
   leader_ = from;
   appended_at_ = state_.now;

@@ -31,6 +31,10 @@ class Follower {
   // See Raft::postpone_election.
   void postpone_election();
   void time_out_at(Instant deadline) { election_timer_.restart(deadline); }
+  // Ignores the leader for a heartbeat, after granting the pre-vote of a takeover. A leader that
+  // woke now would be deposed anyway, and its new entries would keep the candidate from winning.
+  void stand_still() { still_until_ = state_.now + state_.settings.heartbeat; }
+  bool stands_still() const { return state_.now < still_until_; }
 
  private:
   void check_on(PeerId suspect);
@@ -42,6 +46,7 @@ class Follower {
 
   PeerId leader_ = kNobody;
   Instant appended_at_{};
+  Instant still_until_{};
   // The log is known to match the leader's up to here.
   Index matched_{};
   int64_t stamp_ = INT64_MIN;

@@ -222,28 +222,44 @@ void Raft::on_vote_request(PeerId from, Term term, const pb::RaftMessage::VoteRe
     }
     if (state_.voted_for() != kNobody) return;
   }
-  if (!request.lease_given_up() && (is_leader() || state_.now < state_.promised_until)) {
+  const bool is_takeover = request.pre_vote() && request.leader_silence_us() != 0;
+  if (!request.lease_given_up() &&
+      (is_leader() || (state_.now < state_.promised_until && !is_takeover))) {
     RT_REACHED("raft: refused a vote inside a lease");
     return;
   }
 
   const bool worthy =
       from_proto(request.last()) >= state_.log.last() && !knows_of_removal(from, request);
-  if (request.pre_vote()) {
-    // A spare has missed the leader first, and cannot win. This replica need not wait its turn.
-    auto* follower = std::get_if<Follower>(&role_);
-    if (follower != nullptr && !worthy && membership().is_voter(from)) {
-      follower->time_out_at(state_.now);
-    }
-    // A vote that waits for the disk must not be overtaken, or slow disks never elect anybody.
-    if (worthy && !owed_vote_ && state_.vote_is_durable()) send_vote(from, request.nonce(), true);
-    return;
-  }
+  if (request.pre_vote()) return on_pre_vote(from, request, worthy);
   observe_term(term);
   if (!worthy || is_leader()) return;
   become_follower();
   state_.vote_for(from);
   owed_vote_ = {from, request.nonce()};
+}
+
+void Raft::on_pre_vote(PeerId from, const pb::RaftMessage::VoteRequest& request, bool is_worthy) {
+  const Duration leader_silence = request.leader_silence_us() * 1us;
+  auto* follower = std::get_if<Follower>(&role_);
+  if (!is_worthy) {
+    // A spare has missed the leader first, and cannot win. This replica need not wait its turn.
+    if (follower == nullptr || !membership().is_voter(from)) return;
+    follower->time_out_at(state_.now);
+    if (leader_silence > 0ns) begin_takeover(leader_silence, state_.now);
+    return;
+  }
+  // A vote that waits for the disk must not be overtaken, or slow disks never elect anybody.
+  if (owed_vote_ || !state_.vote_is_durable()) return;
+  if (leader_silence > 0ns && !is_leader()) {
+    const auto* candidate = std::get_if<Candidate>(&role_);
+    if (candidate != nullptr && candidate->takes_over_before(from, from_proto(request.last()))) {
+      return;
+    }
+    if (candidate != nullptr) become_follower();
+    std::get<Follower>(role_).stand_still();
+  }
+  send_vote(from, request.nonce(), true);
 }
 
 // Once its removal is committed, recovering replicas stop asking the leaver. So it must not win.
@@ -515,6 +531,13 @@ void Raft::postpone_election(Instant now) {
   if (auto* follower = std::get_if<Follower>(&role_)) follower->postpone_election();
 }
 
+void Raft::begin_takeover(Duration leader_silence, Instant now) {
+  advance_to(now);
+  const auto* follower = std::get_if<Follower>(&role_);
+  if (follower == nullptr || follower->stands_still() || owed_vote_) return;
+  if (Candidate::is_eligible(state_)) role_.emplace<Candidate>(state_, leader_silence);
+}
+
 bool Raft::is_transferring() const { return leading() && leading()->is_transferring(); }
 
 bool Raft::add_learner(PeerId peer) {
@@ -588,6 +611,11 @@ Role Raft::role() const {
   if (leading()) return Role::kLeader;
   if (recovering()) return Role::kRecovering;
   return std::holds_alternative<Follower>(role_) ? Role::kFollower : Role::kCandidate;
+}
+
+bool Raft::leads_or_stands() const {
+  const auto* candidate = std::get_if<Candidate>(&role_);
+  return candidate != nullptr ? candidate->is_in_vote() : is_leader();
 }
 
 bool Raft::deserves_token() const {

@@ -65,6 +65,10 @@ class Raft {
   // election timer, unless its leader's last append is `longest_postponement` old. It promises
   // nothing by that, so it votes as it would have, and no lease is any longer.
   void postpone_election(Instant now);
+  // For when the leader has stalled (control/takeovers.h). A follower stands at once, and its
+  // pre-vote states `leader_silence`. The caller of `receive` must clear that field unless it has
+  // not heard the leader for as long, since a voter then grants it within the lease.
+  void begin_takeover(Duration leader_silence, Instant now);
   void set_hint(Hint hint);
   // When to call `poll`: in the past if there is something to do. This only reads a member.
   Instant deadline() const { return deadline_; }
@@ -180,6 +184,8 @@ class Raft {
 
   Role role() const;
   bool is_leader() const { return leading() != nullptr; }
+  // Whether it leads, or asks for votes in its present term.
+  bool leads_or_stands() const;
   Term term() const { return state_.term(); }
   Era era() const { return era_of(raw(term())); }
   // kNobody if none is known.
@@ -250,6 +256,7 @@ class Raft {
   bool turn_away(PeerId via, PeerId from, const pb::RaftMessage& message);
   void on_append(PeerId from, Term term, const pb::RaftMessage::Append& append);
   void on_vote_request(PeerId from, Term term, const pb::RaftMessage::VoteRequest& request);
+  void on_pre_vote(PeerId from, const pb::RaftMessage::VoteRequest& request, bool is_worthy);
   bool knows_of_removal(PeerId candidate, const pb::RaftMessage::VoteRequest& request) const;
   void on_vote_reply(PeerId from, Term term, const pb::RaftMessage::VoteReply& reply);
   void on_question(PeerId via, PeerId from, const pb::RaftMessage::Question& question);

@@ -125,6 +125,11 @@ void Replica::receive(PeerId from, pb::ReplicaMessage& message) {
     return report({store::Status::kDamaged, "A rescue has carried on from another server's copy."});
   }
   if (is_halted()) return;
+  if (const Duration silence = message.raft().vote_request().leader_silence_us() * 1us;
+      silence > 0ns && context_.transport.silence_of(leader()) < silence) {
+    RT_REACHED("replica: a voter that heard the leader refused a takeover");
+    message.mutable_raft()->mutable_vote_request()->clear_leader_silence_us();
+  }
   if (message.has_raft()) return raft_.receive(from, message.raft(), context_.clock.now());
   if (message.is_full()) room_for_any_write_.note_lack(from, raft_, context_.clock.now());
   if (message.lacks_room()) return room_.note_lack(from, raft_, context_.clock.now());

@@ -151,6 +151,9 @@ class Replica {
     return room_.lacking(raft_, context_.clock.now());
   }
   bool is_transferring() const { return raft_.is_transferring(); }
+  // Both are as in Raft.
+  void begin_takeover(Duration silence) { raft_.begin_takeover(silence, context_.clock.now()); }
+  bool leads_or_stands() const { return raft_.leads_or_stands(); }
   // Gives up the lease at once. Refused unless `to` is a live, recovered voter.
   bool transfer_leadership(PeerId to);
   // On a leader, makes the next change of membership towards the `wanted` voters, if one is safe

@@ -24,6 +24,11 @@ constexpr Duration kAvoidance = 10s;
 
 }  // namespace
 
+void probe(PeerId server, const Directory& directory, net::Transport& transport) {
+  transport.to(server).add_control()->mutable_directory_query()->set_known_version(
+      directory.get().version());
+}
+
 void Detours::prepare(pb::Continuation& continuation, PeerId server) {
   const PeerId home = directory_.avoided_leader_of(GroupId{continuation.group()});
   if (home == kNobody || home == server) return;
@@ -76,8 +81,7 @@ PeerId Detours::way_to(GroupId group, PeerId server, Random& random) const {
 void Detours::probe_if_due(PeerId server, Detour& detour, Instant now) {
   if (now < detour.probe_at) return;
   detour.probe_at = now + kProbeInterval;
-  transport_.to(server).add_control()->mutable_directory_query()->set_known_version(
-      directory_.get().version());
+  probe(server, directory_, transport_);
 }
 
 }  // namespace roamtree::routing

@@ -23,6 +23,9 @@
 
 namespace roamtree::routing {
 
+// Sends a small question, which any server answers in the turn that reads it.
+void probe(PeerId server, const Directory& directory, net::Transport& transport);
+
 class Detours {
  public:
   Detours(const Clock& clock, net::Transport& transport, const Directory& directory)

@@ -98,6 +98,12 @@ void Directory::note_leader(GroupId id, PeerId server, uint64_t term) {
   move_to_front(members, server);
 }
 
+void Directory::note_successors(const pb::TopologyNotice& notice) {
+  for (const pb::TopologyNotice::Successor& successor : notice.successors()) {
+    note_leader(GroupId{successor.group()}, PeerId{successor.server()}, successor.term());
+  }
+}
+
 PeerId Directory::any_server(Random& random) const {
   return servers_.empty() ? kNobody : first_present_from(random.below(servers_.size()));
 }

@@ -56,6 +56,7 @@ class Directory {
     return groups_.size() <= last && known() && raw(group) <= last && !groups_.contains(group);
   }
   void note_leader(GroupId group, PeerId server, uint64_t term);
+  void note_successors(const pb::TopologyNotice& notice);
   // Some other server that seems to be there, or kNobody.
   PeerId any_server(Random& random) const;
   // Like any_server, but chooses among a few servers that every process picks alike for this key.

@@ -278,6 +278,7 @@ std::vector<std::pair<std::string, double>> Server::counters() {
       {"rejected", homes.rejected},
       {"moves", homes.moves},
       {"shipped_on", walker.ships},
+      {"leader_stalls", control_plane_.takeovers().stalls()},
       {"relayed", walker.relayed},
       {"mirrored_reads", walker.mirrored_reads},
       {"mirrored_changes", walker.mirrored_changes},

@@ -38,7 +38,7 @@ void SafetyChecker::inspect(const Server& server, Instant now) {
   require(leader->second == &server, server, "is the term's second leader");
   if (is_new) saw_elected(server, now);
 
-  const Instant end = server.true_time(raft.lease_end());
+  const Instant end = has_leases_ ? server.true_time(raft.lease_end()) : Instant{};
   if (now < end) {
     require(raft.term() == leaders_.rbegin()->first, server, "kept its lease too long");
   }
@@ -46,7 +46,7 @@ void SafetyChecker::inspect(const Server& server, Instant now) {
   if (const auto stale = stale_reads_.find(raft.term()); stale != stale_reads_.end()) {
     require(raft.confirmed_reads() < stale->second, server, "confirmed a stale read");
   }
-  if (server.serves_reads(now)) {
+  if (has_leases_ && server.serves_reads(now)) {
     require(raw(server.applied) == committed_.size(), server, "would serve a stale read");
   }
 }

@@ -19,6 +19,8 @@ class SafetyChecker {
   void inspect(const Server& server, Instant now);
   // A read arrives at a leader. If a later one has been elected, the read must never be confirmed.
   void begin_read(const Server& server);
+  // A takeover overrides the lease, so from now on only confirmed reads are checked.
+  void waive_leases() { has_leases_ = false; }
 
   // The first thing that went wrong, or "".
   const std::string& violation() const { return violation_; }
@@ -46,6 +48,7 @@ class SafetyChecker {
   std::map<Term, const Server*> leaders_;
   // As its holder last claimed, in true time. It stands even if the holder crashes or steps down.
   Lease lease_;
+  bool has_leases_ = true;
   // By term, the ticket of the first read that arrived after a later term had had a leader.
   std::map<Term, ReadTicket> stale_reads_;
 };
