@@ -13,6 +13,10 @@ constexpr float kHeadroom = 3;
 // Marks and refusals come and go within a spell of congestion, but never for this long. It is also
 // long enough to tell whether a queue is growing.
 constexpr Duration kSpell = 250ms;
+// Steady growth adds a tenth to a queue's length in each step, and a tenth of the step to its
+// backlog.
+constexpr Duration kGrowthStep = 1s;
+constexpr int kGrowthDivisor = 10;
 
 }  // namespace
 
@@ -26,7 +30,7 @@ std::optional<uint32_t> Windows::enter(Key key, const Ticket& ticket, Instant no
     return std::min<size_t>(std::exchange(window.new_calls, 0), accounted_for);
   }
   RT_REACHED("client: a call queued for a full window");
-  queueing_.insert(key);
+  if (queueing_.insert(key).second) window.growth = {.noted_at = now};
   const std::pair place{ticket.held_sequence.value_or(UINT64_MAX), ticket.serial};
   window.queue.insert_or_assign(window.queue.end(), place, Queued{ticket, now});
   if (ticket.is_new) window.newest_came_at = now;
@@ -68,19 +72,29 @@ std::optional<Windows::Ticket> Windows::next(Instant now) {
   return std::nullopt;
 }
 
+void Windows::Growth::note(size_t new_length, Duration new_backlog, Instant now) {
+  const Duration step = now - noted_at;
+  if (step < kGrowthStep) return;
+  const bool has_grown = new_length > length + length / kGrowthDivisor &&
+                         new_backlog > backlog + step / kGrowthDivisor;
+  *this = {now, new_length, new_backlog, has_grown ? lasted + step : 0ns};
+}
+
 // The backlog is the time over which the queued calls came. A burst has none, however long it takes
 // to serve. A group that marks nothing is away, not overloaded, and what piled up meanwhile gets
 // its chance to drain.
-bool Windows::must_refuse_first(Window& window, Instant now) const {
+bool Windows::must_refuse_first(Window& window, Instant now) {
   const Queued& first = window.queue.begin()->second;
   const Duration backlog = window.newest_came_at - first.since;
   const bool is_congested = now - window.marked_at < kSpell;
   if (now - window.reviewed_at >= kSpell) {
+    if (!is_congested) window.growth = {now, window.queue.size(), backlog};
+    window.growth.note(window.queue.size(), backlog, now);
+    const Duration surge = now < overloaded_until_ ? kSpell : settings_.surge;
+    const bool is_beyond_surge = window.growth.lasted >= settings_.surge ||
+                                 backlog > std::min(surge, first.ticket.timeout / 4 * 3);
     const bool is_growing = window.reviewed_backlog && backlog >= *window.reviewed_backlog;
-    if (is_congested && is_growing &&
-        backlog > std::min(settings_.surge, first.ticket.timeout / 4 * 3)) {
-      window.overloaded_until = now + kSpell;
-    }
+    if (is_congested && is_growing && is_beyond_surge) window.overloaded_until = now + kSpell;
     window.reviewed_at = now;
     window.reviewed_backlog = is_congested ? std::optional(backlog) : std::nullopt;
   }
@@ -88,7 +102,7 @@ bool Windows::must_refuse_first(Window& window, Instant now) const {
   const bool has_excess = backlog > settings_.overload_wait &&
                           static_cast<float>(window.queue.size()) > settings_.first_width;
   if (!has_excess || !is_congested || now >= window.overloaded_until) return false;
-  window.overloaded_until = now + 4 * kSpell;
+  overloaded_until_ = window.overloaded_until = now + 4 * kSpell;
   return true;
 }
 

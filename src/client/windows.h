@@ -8,9 +8,11 @@
 // Latency alone narrows nothing, but a queue on the link counts as a mark (transit.h). Reads and
 // writes have separate windows, so that neither waits behind the other.
 //
-// A queue that keeps growing is a surge at first, and is waited out. Once it holds more than a
-// surge's worth of calls, it is an overload: from then on, and for as long as there is an excess,
-// calls are refused after a short wait. A queue that only stands or drains is never refused.
+// A queue that keeps growing is a surge at first, and is waited out. Once it has grown for longer
+// than a surge lasts, or holds more than a surge's worth of calls, it is an overload: from then on,
+// and for as long as there is an excess, calls are refused after a short wait. An overloaded
+// cluster keeps moving its ranges, so meanwhile no other queue is given a whole surge. A queue that
+// only stands or drains is never refused.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -31,8 +33,8 @@ struct WindowSettings {
   // A window starts at the first width, and never gets narrower than the second.
   float first_width = 16;
   float least_width = 4;
-  // A queue may grow to hold the calls of this long, which is time enough to spread their range, or
-  // of three quarters of their timeout if that is less.
+  // A queue may grow for this long, which is time enough to spread its range. It may hold the calls
+  // of this long, or of three quarters of their timeout if that is less.
   Duration surge = 3s;
   // In an overload, it holds those of this long.
   Duration overload_wait = 20ms;
@@ -87,6 +89,16 @@ class Windows {
     Ticket ticket;
     Instant since;
   };
+  // For how long a queue has grown steadily, both in its length and in its backlog. The queue of
+  // callers who each wait for an answer cannot do that.
+  struct Growth {
+    Instant noted_at{};
+    size_t length = 0;
+    Duration backlog{};
+    Duration lasted{};
+
+    void note(size_t new_length, Duration new_backlog, Instant now);
+  };
   struct Window {
     float width = 0;
     uint32_t out = 0;
@@ -104,18 +116,21 @@ class Windows {
     // When its backlog was last looked at, and what that was, if the window was congested then.
     Instant reviewed_at{};
     std::optional<Duration> reviewed_backlog;
+    Growth growth;
 
     bool has_room() const { return static_cast<float>(out) < width; }
   };
 
   Window& window_of(Key key);
-  bool must_refuse_first(Window& window, Instant now) const;
+  bool must_refuse_first(Window& window, Instant now);
 
   const WindowSettings settings_;
   absl::flat_hash_map<Key, Window> windows_;
   absl::btree_set<Key> queueing_;
   // The call that `next` last gave, which does not go to the back of the queue.
   uint64_t called_ = 0;
+  // The latest of all the windows'.
+  Instant overloaded_until_{};
 };
 
 }  // namespace roamtree::client

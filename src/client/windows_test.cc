@@ -17,7 +17,7 @@ class WindowsTest : public testing::Test {
   }
 
   void enter(const Windows::Ticket& ticket) {
-    const std::optional<uint32_t> stated = windows.enter(kBusy, ticket, now);
+    const std::optional<uint32_t> stated = windows.enter(busy, ticket, now);
     if (!stated) return;
     out++;
     demand += static_cast<int>(*stated);
@@ -27,8 +27,8 @@ class WindowsTest : public testing::Test {
   int answer(bool marked) {
     const Instant sent_at = std::exchange(now, now + kRoundTrip);
     for (; out > 0; out--, served++) {
-      windows.answered(kBusy, sent_at, marked, now);
-      windows.leave(kBusy);
+      windows.answered(busy, sent_at, marked, now);
+      windows.leave(busy);
     }
     now += 1ns;
     while (auto ticket = windows.next(now)) {
@@ -46,6 +46,7 @@ class WindowsTest : public testing::Test {
   int queued() const { return static_cast<int>(next_serial - 1) - served - refused - out; }
 
   Windows windows{WindowSettings{}};
+  Windows::Key busy = kBusy;
   Instant now = Instant{} + 1h;
   Duration timeout = 10s;
   uint64_t next_serial = 1;
@@ -108,6 +109,28 @@ TEST_F(WindowsTest, WaitsOutASurgeButRefusesLastingOverload) {
   offer(20, 1s);
   EXPECT_LT(queued(), 100);
   EXPECT_EQ(served - served_before, 400);
+}
+
+TEST_F(WindowsTest, ASlightOverloadIsRefusedBeforeItsCallsWaitForSeconds) {
+  offer(4, 200ms);
+  offer(5, 3s);
+  EXPECT_EQ(refused, 0);
+  offer(5, 1s);
+  EXPECT_LT(queued(), 100);
+}
+
+TEST_F(WindowsTest, ASurgeThatHasStoppedGrowingIsWaitedOutHoweverLongItStands) {
+  offer(8, 2s);
+  offer(4, 10s);
+  EXPECT_EQ(refused, 0);
+}
+
+TEST_F(WindowsTest, AnOverloadThatMovesToAnotherGroupGetsNoSecondSurge) {
+  offer(20, 5s);
+  offer(0, 100ms);
+  busy = {GroupId{2}};
+  offer(20, 800ms);
+  EXPECT_LT(queued(), 100);
 }
 
 TEST_F(WindowsTest, RefusesBeforeAShortTimeoutRunsOut) {
