@@ -1,0 +1,44 @@
+# Replacing a stalled leader in tens of milliseconds
+
+While the cluster has relays, a follower that misses its busy leader's beat for 15 ms probes it, and [takes over](../src/control/takeovers.h) 15 ms later if a majority has not heard it either.
+The successor tells the relays as it asks for votes, they tell their clients, and those repeat at once what they had sent to the silent leader.
+This serves reads and writes, for a pause as for a death, with no new way to answer: no read has rested on the lease since [L6](L6-paused-home-reads-stale.md).
+A second in which a hot home was killed had a p99 of 46 ms, where it had 833. It costs no packet while the beat is steady.
+Reads answered by the followers together were designed, and not built.
+
+## The problem
+
+With 400 clients at 1.5M a second, the death of a hot home's machine gave two seconds with a p99 of 300 to 400 ms, and a dark zone 1,358 and 995. An election waits 350 to 550 ms, and a client finds its result only by timeouts of 200.
+A home that paused for 100 ms kept all its calls for that long.
+
+## The options
+
+| Option | |
+|---|---|
+| Followers answer reads, if together they are a majority | An entry that only one of them has may be committed, so they must first replicate it. It needs a home's whole reading side on a follower, and helps no write, whose p99 has the same limit. Not built |
+| Shorter heartbeats and leases for all | Every idle group pays, and so does every leader with a long turn. Not built |
+| Relays report a silent home | Twenty relays would write to two followers at each hiccup, and a home may owe answers for good reasons. Not built |
+| **The follower watches the beat, and probes** | No promise from the leader is needed, so a burst that ends costs two packets |
+| A relay keeps copies of what it passed on, to send again | It would break the rule that [an attempt is in one place](unlogged-losers.md). So clients repeat, on a notice |
+
+## What the schedule needed
+
+- **The leader wakes during the vote.** Its new entries would put the voter ahead of the candidate, whose term has deposed it already, and nobody would lead for an election timeout. So a voter ignores that leader for a heartbeat after granting the pre-vote. A story tries every millisecond.
+- **Both followers miss it together.** With equal logs each would grant the other's pre-vote. The higher ID goes first.
+- **A spare cannot win,** since it lacks the last entries. The other follower stands as soon as it is asked.
+- **Thirty milliseconds, and not ten.** The beat would allow ten. But a home that meets an opening admits work for 25 ms before it says that it is congested, and that is the worst moment to replace it.
+
+## Measured
+
+Twelve servers and 80 clients on 15 cores of a busy machine, with TLS, four relays, a gap and a round trip of 2 ms, and `onsale` at 300,000. One run each; every recorded history held. A calm second has a p99 of 18 ms.
+The victims are drawn from the leaders, and their shares of the calls differ between the two runs.
+
+| In that second: lookups' p99, slowest call, ms | 2ac5234 | With takeovers |
+|---|---|---|
+| A home pauses for 100 ms, twice | 106, 156; 26, 134 | 21, 74; 33, 138 |
+| A home stops for 3 s | 392, 583 | 34, 228 |
+| A home is killed | 833, 1,067; then 118 | 46, 226 |
+
+## Wrong guesses
+
+We built this for the steady p99 on many machines, believing that their hosts pause them for 20 to 500 ms. A probe on all 400 cores then saw five pauses of over 20 ms in ten seconds. The stolen time is a small delay at each wake-up, and no takeover mends that.
