@@ -115,7 +115,13 @@ void Engine::heed(const pb::TopologyNotice& notice, PeerId server) {
   discovery_.catch_up(server, notice.directory_version());
   walker_.relays().transfer(server, PeerId{notice.take_relay()});
   directory_.note_successors(notice);
-  repeat_calls_for(notice);
+  for (const pb::TopologyNotice::Successor& successor : notice.successors()) {
+    const GroupId group{successor.group()};
+    const PeerId leader = directory_.leader_of(group);
+    if (successor.replaces_silent_leader() && leader == PeerId{successor.server()}) {
+      successors_[group] = leader;
+    }
+  }
 }
 
 // Group 0 if the call awaits no home.
@@ -129,19 +135,11 @@ GroupId Engine::awaited_group_of(const PendingCall& pending) {
 }
 
 // These repeats need no budget, since the former leader can answer none of the calls.
-void Engine::repeat_calls_for(const pb::TopologyNotice& notice) {
-  absl::flat_hash_map<GroupId, PeerId> successors;
-  for (const pb::TopologyNotice::Successor& successor : notice.successors()) {
-    const GroupId group{successor.group()};
-    const PeerId server{successor.server()};
-    if (successor.replaces_silent_leader() && directory_.leader_of(group) == server) {
-      successors[group] = server;
-    }
-  }
-  if (successors.empty()) return;
+void Engine::repeat_calls_at_silent_leaders(Instant now) {
+  const auto successors = std::exchange(successors_, {});
   for (const uint64_t serial : pending_calls_.serials()) {
     PendingCall* pending = pending_calls_.find(serial);
-    if (pending == nullptr || is_too_late(*pending, heard_at_)) continue;
+    if (pending == nullptr || is_too_late(*pending, now)) continue;
     const auto successor = successors.find(awaited_group_of(*pending));
     if (successor == successors.end()) continue;
     if (pending->sent_to && pending->sent_to->home == successor->second) continue;
@@ -158,7 +156,11 @@ void Engine::repeat_calls_at(PeerId relay, Instant now) {
     if (pending == nullptr || !pending->sent_to || is_too_late(*pending, now)) continue;
     if (pending->sent_to->server != relay || !pending->sent_to->is_relay) continue;
     if (!walker_.relays().may_repeat()) return;
+    const Instant due = pending->timer;
     attempt(*pending);
+    // Only timeouts lead a call round both relays, so a repeat does not put one off.
+    pending = pending_calls_.find(serial);
+    if (pending != nullptr && pending->sent_to) pending_calls_.set_timer(*pending, due);
   }
 }
 
@@ -199,6 +201,8 @@ Instant Engine::turn() {
   routing::Relays& relays = walker_.relays();
   if (relays.review(now) && !transit_.is_mid_packet(relays.first()))
     repeat_calls_at(relays.first(), now);
+  if (relays.has_second_stalled(now)) repeat_calls_at(relays.second(), now);
+  if (!successors_.empty()) repeat_calls_at_silent_leaders(now);
   if (now >= orphans_due_) expire_orphans(now);
   while (PendingCall* pending = pending_calls_.due(now)) timer_fired(*pending);
   pings_.finish_due(now);

@@ -206,7 +206,7 @@ class Engine final : public Process, private walk::Caller {
   void heed(const pb::TopologyNotice& notice, PeerId server);
   void repeat_calls_at(PeerId relay, Instant now);
   GroupId awaited_group_of(const PendingCall& pending);
-  void repeat_calls_for(const pb::TopologyNotice& notice);
+  void repeat_calls_at_silent_leaders(Instant now);
   void take_home_time(PendingCall& pending, const pb::Reply& reply);
 
   // As walk::Caller.
@@ -281,6 +281,8 @@ class Engine final : public Process, private walk::Caller {
   Timers timers_{clock_};
   Watches watches_{*this};
   RecentOutages outages_;
+  // Those that have replaced a silent leader since the last turn.
+  absl::flat_hash_map<GroupId, PeerId> successors_;
 
   // Calls whose present request has had no attempt yet.
   std::vector<uint64_t> starting_;

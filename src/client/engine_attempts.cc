@@ -208,7 +208,8 @@ bool Engine::may_ship(pb::Continuation& continuation, PeerId server) {
                                .attempt = pending->attempt,
                                .held_sequence = pending->write.held_sequence(),
                                .is_new = pending->attempt == pending->first_attempt,
-                               .timeout = pending->timeout};
+                               .timeout = pending->timeout,
+                               .began_at = pending->began_at()};
   const std::optional<uint32_t> demand = windows_.enter(window, ticket, now);
   if (!demand) {
     pending->queued = true;

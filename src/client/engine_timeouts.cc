@@ -29,7 +29,9 @@ void Engine::timer_fired(PendingCall& pending) {
     pending.timeouts++;
     // An earlier refusal for overload does not explain this silence.
     pending.overloaded = false;
-    if (pending.sent_to) blame(*pending.sent_to, pending.timeouts > 1);
+    // What was lost by way of a relay is not held against the home, which is tried directly next.
+    if (pending.sent_to)
+      blame(*pending.sent_to, pending.timeouts > 1 && !pending.sent_to->is_relay);
     discovery_.refresh();
   }
   attempt(pending);

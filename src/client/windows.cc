@@ -32,7 +32,9 @@ std::optional<uint32_t> Windows::enter(Key key, const Ticket& ticket, Instant no
   RT_REACHED("client: a call queued for a full window");
   if (queueing_.insert(key).second) window.growth = {.noted_at = now};
   const std::pair place{ticket.held_sequence.value_or(UINT64_MAX), ticket.serial};
-  window.queue.insert_or_assign(window.queue.end(), place, Queued{ticket, now});
+  window.queue.insert_or_assign(
+      window.queue.end(), place,
+      Queued{ticket, ticket.is_new ? now : std::min(now, ticket.began_at)});
   if (ticket.is_new) window.newest_came_at = now;
   return std::nullopt;
 }

@@ -66,6 +66,9 @@ class Windows {
     // Whether this is its request's first attempt.
     bool is_new = false;
     Duration timeout = Duration::max();
+    // Since when the call has waited, if that is longer than this attempt. A retry at the head of a
+    // queue would otherwise hide its backlog.
+    Instant began_at = kNever;
     // Set by `next`: the call should be refused for overload.
     bool refused = false;
   };

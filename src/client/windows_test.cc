@@ -133,6 +133,14 @@ TEST_F(WindowsTest, AnOverloadThatMovesToAnotherGroupGetsNoSecondSurge) {
   EXPECT_LT(queued(), 100);
 }
 
+TEST_F(WindowsTest, InAnOverloadAnOldCallIsNotTriedAgain) {
+  const Instant began_at = now;
+  offer(20, 5s);
+  call(20);
+  ASSERT_FALSE(windows.enter(kBusy, {.serial = 1, .attempt = 2, .began_at = began_at}, now));
+  EXPECT_TRUE(windows.next(now).value_or(Windows::Ticket{}).refused);
+}
+
 TEST_F(WindowsTest, RefusesBeforeAShortTimeoutRunsOut) {
   timeout = 1s;
   offer(20, 1250ms);

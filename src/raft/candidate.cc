@@ -78,6 +78,8 @@ void Candidate::poll() {
   if (state_.now >= ask_at_) {
     canvass(pre_vote_ ? *pre_vote_ : *vote_, pre_vote_.has_value());
     ask_at_ = state_.now + state_.settings.heartbeat / 2;
+    // Whoever hears the leader meanwhile refuses every later request too.
+    if (leader_silence_ > 0ns) leader_silence_ += ask_at_ - state_.now;
   }
 }
 

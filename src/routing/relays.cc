@@ -102,7 +102,18 @@ bool Relays::review(Instant now) {
   }
   has_stalled_ = waiting_since_ != kNever && now >= waiting_since_ + patience();
   choose_ways();
-  return has_stalled_ && !had_stalled && usual_ != first_;
+  if (!has_stalled_ || had_stalled || usual_ == first_) return false;
+  if (second_due_ == kNever) went_to_second_at_ = now;
+  second_due_ = now + std::max(patience(), kFirstWait);
+  return true;
+}
+
+bool Relays::has_second_stalled(Instant now) {
+  if (second_due_ == kNever) return false;
+  if (transport_.last_heard_from(second_) > went_to_second_at_) second_due_ = kNever;
+  if (now < second_due_ || usual_ != first_) return false;
+  second_due_ = kNever;
+  return true;
 }
 
 void Relays::leave_former_when_ready(Instant now) {
@@ -131,7 +142,9 @@ bool Relays::may_repeat() {
 Instant Relays::watch() {
   if (first_ == kNobody) return kNever;
   waiting_since_ = transport_.unanswered_since(first_);
-  return waiting_since_ == kNever || has_stalled_ ? kNever : waiting_since_ + patience();
+  if (has_stalled_) return kNever;
+  return std::min(waiting_since_ == kNever ? kNever : waiting_since_ + patience(),
+                  usual_ == first_ ? second_due_ : kNever);
 }
 
 Duration Relays::patience() const { return kLeastStall + 2 * longest_wait_; }

@@ -8,9 +8,10 @@
 //
 // A relay that is silent for much longer than usual, while it owes answers, has *stalled*. The
 // client then uses the second until the first is heard again, and sends the calls that were out
-// once more. Those repeats have a budget, so they cannot add much to an overload. If both relays
-// are suspected (directory.h), the client goes straight to the homes. So a stale list costs time,
-// and never an answer.
+// once more. A silent home can make a sound relay seem stalled, and the second may be dead, so the
+// same is then done the other way. Those repeats have a budget, so they cannot add much to an
+// overload. If both relays are suspected (directory.h), the client goes straight to the homes. So a
+// stale list costs time, and never an answer.
 //
 // See journal/topology.md.
 #pragma once
@@ -57,6 +58,8 @@ class Relays {
   // Call this in each turn, before anything is shipped. Returns whether the first relay has just
   // stalled, so that the calls which are out there should be repeated.
   bool review(Instant now);
+  // Call this next. Returns, once, whether the first relay is back while the second has stalled.
+  bool has_second_stalled(Instant now);
   // Takes one such repeat from the budget, if any is left.
   bool may_repeat();
   // Call this after the transport's flush. Returns when `review` is next needed.
@@ -87,6 +90,9 @@ class Relays {
   Instant waiting_since_ = kNever;
   Duration longest_wait_{};
   bool has_stalled_ = false;
+  // While the second has yet to answer what it was sent in the first's place: when that is overdue.
+  Instant second_due_ = kNever;
+  Instant went_to_second_at_{};
   // The attempts that have not yet paid for a repeat.
   uint64_t shipped_ = 0;
 };

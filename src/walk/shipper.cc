@@ -15,6 +15,8 @@ namespace {
 using flow::Urgency;
 
 const Bound kMostHops{"hops", kMaxHops, /*least=*/3};
+// No takeover comes sooner (control/takeovers.h).
+constexpr Duration kSilenceOfReplacedHome = 30ms;
 
 template <typename Message>
 std::span<const uint64_t> path_of(const Message& message) {
@@ -111,6 +113,14 @@ bool Shipper::relay(pb::Continuation& continuation) {
   const PeerId home{continuation.relay_to()};
   continuation.clear_relay_to();
   if (!can_relay_to(home) || detours_.has_stopped_answering(home)) return false;
+  // The client may have missed the news of a takeover, as when its other relay died with the home.
+  if (!transport_.was_heard_within(home, kSilenceOfReplacedHome)) {
+    const PeerId leader = local_homes_->leader_of(GroupId{continuation.group()});
+    if (leader == transport_.self() ||
+        transport_.was_heard_within(leader, kSilenceOfReplacedHome)) {
+      return false;
+    }
+  }
   if (refuses_for_backlog(continuation, home)) return true;
   counters_.relayed++;
   post(home, continuation);

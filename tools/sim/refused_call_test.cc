@@ -41,8 +41,9 @@ TEST(RefusedCall, AtItsLastHopCorrectsThoseWhoSentItThere) {
 
   // The call passes a relay, the top branch's home and the former leader.
   ASSERT_NE(&cluster.leader_of(group).host(), &home);
-  const Trap& bare_refusals = cluster.intercept([](const Message& message) {
-    return message.reply().status() == pb::Reply::UNAVAILABLE && !message.reply().has_leader();
+  const Trap& bare_refusals = cluster.intercept([&](const Message& message) {
+    return message.from == home.address() && message.reply().path_size() == 2 &&
+           message.reply().status() == pb::Reply::UNAVAILABLE && !message.reply().has_leader();
   });
   for (int call = 0; call < 6; call++) {
     EXPECT_EQ(cluster.add_client(Policy::kShip).get("seat").value, "alice");
