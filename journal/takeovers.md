@@ -27,6 +27,7 @@ A home that paused for 100 ms kept all its calls for that long.
 - **Both followers miss it together.** With equal logs each would grant the other's pre-vote. The higher ID goes first.
 - **A spare cannot win,** since it lacks the last entries. The other follower stands as soon as it is asked.
 - **A silent home makes a sound relay seem stalled,** to a client whose calls all go there. In a dark zone its second relay may be dead too, and nothing watched that one: such calls took 240 to 440 ms. They are now repeated through the first. A relay also goes round a replaced home for clients that missed the notice.
+- **A beat is measured in time.** We first counted packets, and a link that had been cut released enough at once to pass for one.
 - **Thirty milliseconds, and not ten.** The beat would allow ten. But a home that meets an opening admits work for 25 ms before it says that it is congested, and that is the worst moment to replace it.
 
 ## Measured

@@ -14,10 +14,10 @@ namespace {
 // A takeover comes after twice this, which is longer than a server admits operations in one turn.
 constexpr Duration kLeastPatience = 15ms;
 constexpr int kGapsOfPatience = 3;
-// A beat is steady after this many packets, and a late one cancels as many. So at most one packet
-// in so many is followed by a probe.
-constexpr int kSteadyPackets = 16;
-constexpr int kMostSteadiness = 4 * kSteadyPackets;
+// A beat is steady once it has lasted this long, and a late packet cancels as much. So probes are
+// few, and a burst of packets that were held up is no beat.
+constexpr Duration kSteadyBeat = 100ms;
+constexpr Duration kMostSteadiness = 4 * kSteadyBeat;
 // A takeover gains nothing if the whole silence is shorter than this many times the patience.
 constexpr int kNeedlessPatiences = 4;
 constexpr Duration kLenienceLife = 10s;
@@ -30,7 +30,7 @@ BeatWatch::Verdict BeatWatch::review(Instant heard_at, Duration gap, Duration ro
     patience_ = std::max(kLeastPatience, kGapsOfPatience * gap);
     note_packet(heard_at);
     if (heard_at < lenient_until_) patience_ *= 2;
-    deadline_ = steadiness_ >= kSteadyPackets ? heard_at + patience_ : kNever;
+    deadline_ = steadiness_ >= kSteadyBeat ? heard_at + patience_ : kNever;
   }
   if (now < deadline_) return Verdict::kNothing;
   // If this turn is late, the stall may have been this server's own.
@@ -46,8 +46,8 @@ BeatWatch::Verdict BeatWatch::review(Instant heard_at, Duration gap, Duration ro
 
 void BeatWatch::note_packet(Instant at) {
   const Duration silence = at - std::exchange(heard_at_, at);
-  steadiness_ =
-      std::clamp(steadiness_ + (silence < patience_ ? 1 : -kSteadyPackets), 0, kMostSteadiness);
+  steadiness_ = std::clamp(steadiness_ + (silence < patience_ ? silence : -kSteadyBeat), Duration{},
+                           kMostSteadiness);
   const bool was_needless = std::exchange(stage_, Stage::kListening) == Stage::kStalled &&
                             silence < kNeedlessPatiences * patience_;
   if (was_needless) lenient_until_ = at + kLenienceLife;

@@ -51,7 +51,7 @@ class BeatWatch {
   Instant deadline_ = kNever;
   Duration patience_{};
   // Rises with each packet that comes in time, and falls with each that does not.
-  int steadiness_ = 0;
+  Duration steadiness_{};
   // Until then the patience is doubled.
   Instant lenient_until_{};
 };
