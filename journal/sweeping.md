@@ -26,6 +26,9 @@ Six servers under `onsale` at 50,000 a second, one run each, at a load average o
 The sale alone took 1.7 to 2.1 CPU-seconds a second. Its p99 was over 30 ms before any hold ended, so these runs say nothing of the limit. A machine that wakes its processes late has a high price, so the sweep held back, as it should.
 The second run stopped sweeping altogether while dirty nodes were near their bound. That could starve the sweep under a long load, so it now only slows.
 
+On twelve servers with a core each, as `scripts/measure --row expiry` has it, cabf37d took 2.05, 1.90 and 2.01 s, with the same pace. The sale had three clients, and builds shared the machine.
+Its writes' p99 was 6.7, 5.7 and 79 ms, and only the second run was within the limit of 10 ms in enough of its seconds. So the time is about at its aim there, and the limit is unproved.
+
 ## What remains
 
 Beyond the sale's share, the second run took about 11 CPU-seconds. Over half of that is on the disk's threads: the index is larger than the caches, so each leaf is read, checked and written again by three replicas.
