@@ -102,6 +102,8 @@ static void ranges(void) {
   expect(roamtree_put(client, after(a, "1"), b, NULL), ROAMTREE_DONE, NULL);
   const roamtree_bytes end = after(a, "~");
   CHECK(count_of(a, end) == 2 && count_of(a, c) > 500);
+  expect(roamtree_prepare(client, a, end, 0, NULL), ROAMTREE_BAD_INPUT, NULL);
+  expect(roamtree_prepare(client, a, end, 1000, NULL), ROAMTREE_DONE, NULL);
   expect(roamtree_take(client, a, end, 0, NULL), ROAMTREE_BAD_INPUT, NULL);
   expect(roamtree_take(client, a, end, 1001, NULL), ROAMTREE_BAD_INPUT, NULL);
   roamtree_result* result = roamtree_take(client, a, end, 1, NULL);

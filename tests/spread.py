@@ -14,11 +14,15 @@ def fill(cluster):
     wait_until(lambda: len(by_group(cluster, "")) >= 3)
 
 
+def group_of(cluster, absent_key):
+    path = cluster("explain", "get", absent_key, *PATIENTLY, expect=None).stdout.splitlines()
+    return path[-1][path[0].index("GROUP"):].split()[0]
+
+
 def by_group(cluster, key):
     found = {}
     for prefix in (f"{row:05}/{key}" for row in range(0, ROWS, 500)):
-        path = cluster("explain", "get", prefix, *PATIENTLY, expect=None).stdout.splitlines()
-        found.setdefault(path[-1][path[0].index("GROUP"):].split()[0], prefix)
+        found.setdefault(group_of(cluster, prefix), prefix)
     return found
 
 

@@ -41,6 +41,7 @@ MESSAGES = {
     "Continuation.check": ("read-only", "continuations { group: 1 timeout_ms: 60000 check {} }", "replies"),
     "Continuation.dates_query": ("read-only", "continuations { timeout_ms: 60000 dates_query {} }", "replies"),
     "Continuation.count": ("read-only", "continuations { timeout_ms: 60000 count {} }", "replies"),
+    "Continuation.forecast": ("read-write", "continuations { timeout_ms: 60000 forecast {} }", "replies"),
     "Packet.replies": ("server", "replies { call: 1 }", None),
     "Packet.nearest_ms": ("server", "nearest_ms: 1", None),
     "ControlMessage.hello": ("server", 'control { hello { server { address: "x:1" } } }', None),

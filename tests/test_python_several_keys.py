@@ -80,6 +80,7 @@ def test_ranges(index, prefixes):
     rows = [roamtree.Row(a + b"%04d" % number, b"job", 4e9) for number in range(1010)]
     index.load(rows)
     assert index.count(a, c) == len(list(index.scan(a, c))) > index.count(prefix=a) == 1010
+    assert index.prepare(prefix=a, seconds=1) == 1010
     assert index.take(prefix=a) == rows[:1]
     raised(roamtree.BadInput, index.take, prefix=a, limit=1001)
     taken = index.take(a, a + b"~", limit=1000)

@@ -1,4 +1,4 @@
-// The calls of the C interface on a whole range: take, count and delete-range.
+// The calls of the C interface on a whole range: take, count, delete-range and prepare.
 #include "start.h"
 
 using namespace roamtree;
@@ -29,6 +29,20 @@ void roamtree_delete_range_async(roamtree_client* client, roamtree_bytes from, r
     client->erase_range(copy_of(from), copy_of(to), common_part<EraseRangeOptions>(write),
                         std::move(done));
   });
+}
+
+void roamtree_prepare_async(roamtree_client* client, roamtree_bytes from, roamtree_bytes to,
+                            int64_t for_ms, const roamtree_call_options* options,
+                            roamtree_queue* queue, uint64_t tag) {
+  start(convert(options), queue, tag, [&](ReadOptions read, Completion done) {
+    client->prepare(copy_of(from), copy_of(to), std::chrono::milliseconds(for_ms), read,
+                    std::move(done));
+  });
+}
+
+roamtree_result* roamtree_prepare(roamtree_client* client, roamtree_bytes from, roamtree_bytes to,
+                                  int64_t for_ms, const roamtree_call_options* options) {
+  return await(roamtree_prepare_async, client, from, to, for_ms, options);
 }
 
 roamtree_result* roamtree_take(roamtree_client* client, roamtree_bytes from, roamtree_bytes to,

@@ -391,6 +391,20 @@ bool start_on_range(const Call& call) {
   return true;
 }
 
+bool start_prepare(const Call& call) {
+  roamtree_bytes from{};
+  roamtree_bytes to{};
+  int64_t for_ms = 0;
+  roamtree_write_options options{sizeof options};
+  if (!PyArg_ParseTuple(call.arguments, "O&O&LO&", to_bytes, &from, to_bytes, &to, &for_ms,
+                        kToWriteOptions, &options)) {
+    return false;
+  }
+  const roamtree_call_options read{sizeof read, options.timeout_ms};
+  roamtree_prepare_async(call.client, from, to, for_ms, &read, call.queue, call.tag);
+  return true;
+}
+
 void count_as_write(roamtree_client* client, roamtree_bytes from, roamtree_bytes to,
                     const roamtree_write_options* options, roamtree_queue* queue, uint64_t tag) {
   const roamtree_call_options read{sizeof read, options->timeout_ms};
@@ -430,6 +444,7 @@ PyMethodDef functions[] = {
     {"claim", operation<start_claim>, METH_VARARGS},
     {"take_rows", operation<start_take>, METH_VARARGS},
     {"count", operation<start_on_range<count_as_write>>, METH_VARARGS},
+    {"prepare", operation<start_prepare>, METH_VARARGS},
     {"delete_range", operation<start_on_range<roamtree_delete_range_async>>, METH_VARARGS},
     {"watch", operation<start_watch>, METH_VARARGS},
     {}};

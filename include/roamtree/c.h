@@ -414,6 +414,13 @@ void roamtree_count_async(roamtree_client* client, roamtree_bytes from, roamtree
                           const roamtree_call_options* options, roamtree_queue* queue,
                           uint64_t tag);
 
+/* Spreads a range that is about to be busy over the servers, and keeps it so for `for_ms`. */
+roamtree_result* roamtree_prepare(roamtree_client* client, roamtree_bytes from, roamtree_bytes to,
+                                  int64_t for_ms, const roamtree_call_options* options);
+void roamtree_prepare_async(roamtree_client* client, roamtree_bytes from, roamtree_bytes to,
+                            int64_t for_ms, const roamtree_call_options* options,
+                            roamtree_queue* queue, uint64_t tag);
+
 /* Removes every key that is present throughout. Not atomic: after UNKNOWN, a part may be gone. */
 roamtree_result* roamtree_delete_range(roamtree_client* client, roamtree_bytes from,
                                        roamtree_bytes to, const roamtree_write_options* options);

@@ -88,7 +88,7 @@ struct Result {
   std::vector<uint32_t> row_steps;
   // The number of a step that failed, or zero. `value` is then what its key held at that step.
   uint32_t failed_step = 0;
-  // What count found.
+  // What count or prepare found.
   uint64_t count = 0;
 
   bool ok() const { return outcome == Outcome::kDone; }
@@ -190,6 +190,8 @@ inline constexpr uint32_t kMaxSpans = 4096;
 inline constexpr uint32_t kMaxSpanKeys = 262'144;
 inline constexpr uint32_t kMaxClaimKeys = 256;
 inline constexpr uint32_t kMaxTakeRows = 1000;
+inline constexpr uint64_t kMaxPreparedRows = 1'000'000;
+inline constexpr std::chrono::milliseconds kMaxPreparedTime = std::chrono::hours(24);
 
 // In these three, `request_id`, `timeout` and `make_request_id` are as in WriteOptions. The ID
 // covers the whole operation, and belongs to the first span's first key, or to `from`.
@@ -338,6 +340,10 @@ class Client {
   // Every change to a range, each once. The first call returns when the watch is in force. Pass
   // each call's token to the next, which waits for changes.
   Watched watch(WatchOptions options);
+  // Says that a range is about to be busy. Its rows are spread over the servers, and stay so for
+  // `length` even if no traffic comes. Sets `count` to their number.
+  Result prepare(std::string from, std::string to, std::chrono::milliseconds length,
+                 ReadOptions options = {});
   // A lookup that also reports the path that it took.
   Explanation explain_get(std::string key, ReadOptions options = {});
   // kDone if a server of the cluster has answered within the last second, or does so in time;
@@ -359,6 +365,8 @@ class Client {
              Callback done);
   void take(std::string from, std::string to, TakeOptions options, Callback done);
   void count(std::string from, std::string to, ReadOptions options, Callback done);
+  void prepare(std::string from, std::string to, std::chrono::milliseconds length,
+               ReadOptions options, Callback done);
   void erase_range(std::string from, std::string to, EraseRangeOptions options, Callback done);
   void watch(WatchOptions options, std::function<void(Watched)> done);
   void explain_get(std::string key, ReadOptions options, std::function<void(Explanation)> done);

@@ -15,7 +15,7 @@ void add_backup_commands(CLI::App& app, ClusterFlags& cluster);
 // atomic, add, touch.
 void add_step_commands(CLI::App& app, ClusterFlags& cluster);
 void add_claim_command(CLI::App& app, ClusterFlags& cluster);
-// take, count, delete-range.
+// take, count, delete-range, prepare.
 void add_range_commands(CLI::App& app, ClusterFlags& cluster);
 void add_watch_command(CLI::App& app, ClusterFlags& cluster);
 // init, status, verify, drain, reset-time, topology, rescue.

@@ -1,4 +1,5 @@
-// The commands that work on a whole range where it is stored: take, count and delete-range.
+// The commands that work on a whole range where it is stored: take, count, delete-range and
+// prepare.
 #include "cli/client_commands.h"
 #include "cli/commands.h"
 #include "cli/itinerary.h"
@@ -14,6 +15,7 @@ struct RangeRequest {
   std::string from;
   std::string to;
   uint32_t limit = 1;
+  std::chrono::milliseconds length{};
   std::optional<std::string> request_id;
   bool escaped = false;
 
@@ -48,6 +50,13 @@ void delete_range(Client& client, const RangeRequest& request) {
                /*output=*/"", /*no=*/"");
 }
 
+void prepare(Client& client, const RangeRequest& request) {
+  const Result result = client.prepare(request.lower(), request.upper(), request.length);
+  if (!result.ok()) throw Failure(result.outcome, result.message);
+  if (result.count == 0)
+    print_aside("The range holds no key, so it will be spread only when its traffic comes.\n");
+}
+
 void explain(Client& client, const RangeRequest& request, std::string_view work) {
   Itinerary itinerary(client);
   itinerary.add_range({request.lower(), request.upper()}, work);
@@ -70,9 +79,20 @@ void explain_delete_range(Client& client, const RangeRequest& request) {
 
 void declare_count(CLI::App& command, RangeRequest& request) { add_range_flags(command, request); }
 
-void declare_removal(CLI::App& command, RangeRequest& request) {
+void declare_bounds(CLI::App& command, RangeRequest& request) {
   add_range_flags(command, request);
   for (const char* bound : {"--from", "--to"}) command.get_option(bound)->required();
+}
+
+void declare_prepare(CLI::App& command, RangeRequest& request) {
+  declare_bounds(command, request);
+  add_parsed(command, "--for", "SECONDS", request.length, parse_ttl,
+             "Keep it spread for so long, up to a day, even if no traffic comes")
+      ->required();
+}
+
+void declare_removal(CLI::App& command, RangeRequest& request) {
+  declare_bounds(command, request);
   add_request_id_flag(command, request.request_id);
 }
 
@@ -91,6 +111,11 @@ void add_range_commands(CLI::App& app, ClusterFlags& cluster) {
                 explain_count);
   add_operation(app, cluster, "delete-range", "Remove every key of a range; not at one instant",
                 declare_removal, delete_range, explain_delete_range);
+  const auto request = std::make_shared<RangeRequest>();
+  declare_prepare(add_client_command(app, cluster, "prepare",
+                                     "Spread a range over the servers before its traffic comes",
+                                     request, prepare),
+                  *request);
 }
 
 }  // namespace roamtree::cli

@@ -67,6 +67,11 @@ Result Client::count(std::string from, std::string to, ReadOptions options) {
   return impl_->await(&Engine::count, std::move(from), std::move(to), options);
 }
 
+Result Client::prepare(std::string from, std::string to, std::chrono::milliseconds length,
+                       ReadOptions options) {
+  return impl_->await(&Engine::prepare, std::move(from), std::move(to), length, options);
+}
+
 Result Client::erase_range(std::string from, std::string to, EraseRangeOptions options) {
   return impl_->await(&Engine::erase_range, std::move(from), std::move(to), options);
 }
@@ -131,6 +136,11 @@ void Client::take(std::string from, std::string to, TakeOptions options, Callbac
 
 void Client::count(std::string from, std::string to, ReadOptions options, Callback done) {
   impl_->post(std::move(done), &Engine::count, std::move(from), std::move(to), options);
+}
+
+void Client::prepare(std::string from, std::string to, std::chrono::milliseconds length,
+                     ReadOptions options, Callback done) {
+  impl_->post(std::move(done), &Engine::prepare, std::move(from), std::move(to), length, options);
 }
 
 void Client::erase_range(std::string from, std::string to, EraseRangeOptions options,

@@ -74,6 +74,11 @@ void Engine::count(std::string from, std::string to, ReadOptions options, Callba
   start(count_call(std::move(from), std::move(to), std::move(done)), options.timeout);
 }
 
+void Engine::prepare(std::string from, std::string to, std::chrono::milliseconds length,
+                     ReadOptions options, Callback done) {
+  start(prepare_call(std::move(from), std::move(to), length, std::move(done)), options.timeout);
+}
+
 void Engine::erase_range(std::string from, std::string to, EraseRangeOptions options,
                          Callback done) {
   start(erase_range_call(std::move(from), std::move(to), options, std::move(done)),

@@ -1,4 +1,4 @@
-// The calls on a range of keys: take, delete-range and count.
+// The calls on a range of keys: take, delete-range, count and prepare.
 #include <fmt/format.h>
 #include <xxhash.h>
 
@@ -78,7 +78,7 @@ class EraseRangeCall final : public RangeCall {
 };
 
 // Each request is answered once, with the rows from the cursor to the key at which to go on.
-class CountCall final : public ResultCall {
+class CountCall : public ResultCall {
  public:
   CountCall(std::string from, std::string to, Client::Callback done)
       : ResultCall(std::move(done)), cursor_(std::move(from)), bound_(std::move(to)) {}
@@ -98,9 +98,54 @@ class CountCall final : public ResultCall {
     return cursor_ == bound_ ? Next::kFinish : Next::kRequest;
   }
 
- private:
+ protected:
   std::string cursor_;
   const std::string bound_;
+};
+
+// Counts the range, and then goes through it again with a forecast (home/move/preparer.h).
+class PrepareCall final : public CountCall {
+ public:
+  PrepareCall(std::string from, std::string to, std::chrono::milliseconds length,
+              Client::Callback done)
+      : CountCall(from, std::move(to), std::move(done)), from_(std::move(from)), length_(length) {}
+
+  std::string input_error() const override {
+    if (length_ >= 1ms && length_ <= kMaxPreparedTime) return CountCall::input_error();
+    return "That time is out of range; prepare a range for a millisecond to a day.";
+  }
+
+  void describe(pb::Continuation& continuation) const override {
+    if (!rows_) return CountCall::describe(continuation);
+    continuation.set_key(cursor_);
+    pb::Forecast& forecast = *continuation.mutable_forecast();
+    forecast.set_bound(bound_);
+    forecast.set_for_ms(length_.count());
+    forecast.set_rows(*rows_);
+    forecast.set_rows_before(result_.count);
+  }
+
+  Next take(pb::Reply& reply) override {
+    const Next next = CountCall::take(reply);
+    if (result_.count > kMaxPreparedRows) return Next::kFinish;
+    if (rows_ || next != Next::kFinish) return next;
+    rows_ = std::exchange(result_.count, 0);
+    cursor_ = from_;
+    return Next::kRequest;
+  }
+
+  void finish(Outcome outcome, std::string message) override {
+    if (result_.count <= kMaxPreparedRows) return CountCall::finish(outcome, std::move(message));
+    CountCall::finish(
+        Outcome::kBadInput,
+        fmt::format("The range holds over {} keys; prepare a narrower one.", kMaxPreparedRows));
+  }
+
+ private:
+  const std::string from_;
+  const std::chrono::milliseconds length_;
+  // Once they have been counted.
+  std::optional<uint64_t> rows_;
 };
 
 }  // namespace
@@ -117,6 +162,11 @@ std::unique_ptr<Call> erase_range_call(std::string from, std::string to,
 
 std::unique_ptr<Call> count_call(std::string from, std::string to, Client::Callback done) {
   return std::make_unique<CountCall>(std::move(from), std::move(to), std::move(done));
+}
+
+std::unique_ptr<Call> prepare_call(std::string from, std::string to,
+                                   std::chrono::milliseconds length, Client::Callback done) {
+  return std::make_unique<PrepareCall>(std::move(from), std::move(to), length, std::move(done));
 }
 
 }  // namespace roamtree::client

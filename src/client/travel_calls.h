@@ -1,4 +1,5 @@
-// The calls for the operations that go from home to home (walk/travel.h), and for a count.
+// The calls for the operations that go from home to home (walk/travel.h), and for count and
+// prepare.
 #pragma once
 
 #include <memory>
@@ -16,5 +17,7 @@ std::unique_ptr<Call> take_call(std::string from, std::string to, const TakeOpti
 std::unique_ptr<Call> erase_range_call(std::string from, std::string to,
                                        const EraseRangeOptions& options, Client::Callback done);
 std::unique_ptr<Call> count_call(std::string from, std::string to, Client::Callback done);
+std::unique_ptr<Call> prepare_call(std::string from, std::string to,
+                                   std::chrono::milliseconds length, Client::Callback done);
 
 }  // namespace roamtree::client

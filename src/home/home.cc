@@ -46,6 +46,7 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
       receiver_(leadership_, server.move_channel, mover_, server.meter),
       order_follower_(settings, leadership_, mover_, server.meter, server.planner_advice),
       spreader_(settings, leadership_, mover_, server.planner_advice),
+      preparer_(settings, leadership_, mover_, responder_, server.planner_advice),
       stream_service_(leadership_, responder_, mover_, settings.scan_window_bytes),
       mark_gate_(leadership_, server.move_channel),
       mark_coordinator_(leadership_, server.move_channel, transport_),
@@ -191,6 +192,8 @@ bool Home::run(pb::Continuation& continuation, Instant now, const Located& locat
       return reader_.scan(continuation, *owned, located.place, now);
     case pb::Continuation::kCount:
       return reader_.count(continuation, *owned);
+    case pb::Continuation::kForecast:
+      return preparer_.prepare(continuation, *owned, now);
     case pb::Continuation::kFetch:
       return reader_.fetch(continuation, *owned);
     case pb::Continuation::kInspect:
@@ -200,7 +203,6 @@ bool Home::run(pb::Continuation& continuation, Instant now, const Located& locat
     case pb::Continuation::kDatesQuery:
       return reader_.tell_used_dates(continuation, *owned);
     case pb::Continuation::kCheck:
-    case pb::Continuation::kForecast:
     case pb::Continuation::kOldCheck:
     case pb::Continuation::OPERATION_NOT_SET:
       break;

@@ -27,6 +27,7 @@
 #include "home/move/load_spreader.h"
 #include "home/move/mover.h"
 #include "home/move/order_follower.h"
+#include "home/move/preparer.h"
 #include "home/move/receiver.h"
 #include "home/reader.h"
 #include "home/stream_service.h"
@@ -98,6 +99,9 @@ class Home {
   // Only that of group 0 is ever asked for a mark.
   MarkCoordinator& mark_coordinator() { return mark_coordinator_; }
   const Mover& mover() const { return mover_; }
+  bool expects_traffic_in(const KeyRange& range) const {
+    return preparer_.expects_traffic_in(range, clock_.now());
+  }
   tree::NodeSource& nodes() const { return leadership_.nodes(); }
 
  private:
@@ -139,6 +143,7 @@ class Home {
   Receiver receiver_;
   OrderFollower order_follower_;
   LoadSpreader spreader_;
+  Preparer preparer_;
   StreamService stream_service_;
   MarkGate mark_gate_;
   MarkCoordinator mark_coordinator_;

@@ -145,6 +145,9 @@ bool is_well_formed(const pb::Continuation& continuation) {
     case pb::Continuation::kReadChanges:
       return !at.before && is_well_formed_read_of_changes(continuation);
     case pb::Continuation::kForecast:
+      return !at.before && is_well_formed_scan(at, continuation.forecast().bound()) &&
+             continuation.forecast().rows() <= kMaxPreparedRows &&
+             continuation.forecast().for_ms() <= kMaxPreparedTime.count();
     case pb::Continuation::kOldCheck:
       return false;
     case pb::Continuation::kInspect:
@@ -160,7 +163,7 @@ size_t footprint(const pb::Continuation& continuation) {
                  slack_of(write.value()) + slack_of(write.if_value()) +
                  slack_of(write.caller_id()) + slack_of(write.coordination()) +
                  slack_of(continuation.scan().bound()) + slack_of(continuation.count().bound()) +
-                 slack_of(continuation.read_changes());
+                 slack_of(continuation.forecast().bound()) + slack_of(continuation.read_changes());
   for (const pb::Step& step : continuation.trace().steps()) {
     bytes += kPartBytes + slack_of(step.why());
   }

@@ -145,6 +145,26 @@ TEST_P(PlanOfASurge, DoesNotLetTwoOverloadOneServer) {
   EXPECT_LT(std::ranges::max(loads_at(6)), 0.7);
 }
 
+TEST_F(Plan, KeepsAPreparedRangeSpreadForTheStatedTime) {
+  load(0, 2000);
+  std::optional<Result> result;
+  alice.engine().prepare(key(0), key(2000), 30s, {},
+                         [&](Result ended) { result = std::move(ended); });
+  offer(1, 200ms, [&] {
+    return check::Call{.kind = check::Kind::kPut,
+                       .key = key(random.below(2000)),
+                       .value = std::to_string(random.next())};
+  });
+  ASSERT_TRUE(cluster.wait_until([&] { return result.has_value(); }));
+  EXPECT_TRUE(result->ok()) << result->message;
+  EXPECT_EQ(result->count, 2000U);
+  cluster.wait(25s);
+  EXPECT_LT(std::ranges::max(loads_at(5)), 0.5);
+  cluster.wait(25s);
+  // One piece may never have left its home, and is then not loose.
+  EXPECT_LE(homes_of(0, 2000), 2U);
+}
+
 TEST_F(Plan, DoesNotChaseKeysThatAreAppendedAtEitherEnd) {
   uint64_t up = 500'000;
   uint64_t down = 400'000;

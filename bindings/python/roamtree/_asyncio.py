@@ -13,7 +13,7 @@ from ._arguments import Data, milliseconds
 from ._calls import (Answer, Arguments, BaseClient, Call, Identity, Operation, Pages, RequestId,
                      Rows, Write, finish_load, load_arguments)
 from ._claim_call import Claim, Span, claim_call
-from ._range_calls import count_call, delete_range_call, take_call
+from ._range_calls import count_call, delete_range_call, prepare_call, take_call
 from ._results import Entry, Explanation, Result, Row, entry_of, explanation_of, rows_of, value_of
 from ._step_calls import StepResults, add_call, atomic_call, touch_call
 from ._watch_call import Watch, Watched
@@ -182,6 +182,13 @@ class AsyncClient(BaseClient):
     ) -> int:
         """How many rows such a scan would find."""
         return await self._run(count_call(start, end, prefix, timeout))
+
+    async def prepare(
+        self, start: Data = b"", end: Data = b"", *, seconds: float, prefix: Data = b"",
+        timeout: float | None = None,
+    ) -> int:
+        """Spreads a range that is about to be busy over the servers. Returns how many rows it has."""
+        return await self._run(prepare_call(start, end, prefix, seconds, timeout))
 
     async def delete_range(
         self, start: Data = b"", end: Data = b"", *, prefix: Data = b"",

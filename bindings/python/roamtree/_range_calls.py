@@ -1,7 +1,7 @@
-"""The arguments and results of the calls on a whole range: take, count and delete_range."""
+"""The arguments and results of the calls on a whole range: take, count, delete_range and prepare."""
 
 from . import _native
-from ._arguments import Data, unsigned
+from ._arguments import Data, milliseconds, unsigned
 from ._calls import Call, Identity, range_of
 from ._results import BadInput, Row, rows_of
 
@@ -27,3 +27,9 @@ def count_call(start: Data, end: Data, prefix: Data, timeout: float | None) -> C
 
 def delete_range_call(start: Data, end: Data, prefix: Data, identity: Identity) -> Call[None]:
     return Call(_native.delete_range, closed_range(start, end, prefix), identity, lambda _: None)
+
+
+def prepare_call(start: Data, end: Data, prefix: Data, seconds: float,
+                 timeout: float | None) -> Call[int]:
+    arguments = (*range_of(start, end, prefix), milliseconds(seconds))
+    return Call(_native.prepare, arguments, Identity(None, False, timeout), lambda result: result[12])

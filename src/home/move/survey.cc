@@ -142,7 +142,9 @@ void survey(const Home& home, const balance::Round& round, const Settings& setti
         std::find_if(first, hits.end(), [&](const Hit& hit) { return !range.contains(hit.key); });
     const std::span<const Hit> within(std::exchange(first, end), end);
     if (owned.sealed_for) continue;
-    const bool is_loose = owned.lent || is_nearly_empty(home, owned.branch, settings.node_bytes);
+    const bool is_loose =
+        (owned.lent || is_nearly_empty(home, owned.branch, settings.node_bytes)) &&
+        !home.expects_traffic_in(range);
     if (within.empty() && !is_loose) continue;
     situation.branches.push_back({.group = home.id(),
                                   .range = range,

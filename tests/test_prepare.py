@@ -1,0 +1,22 @@
+"""The command prepare."""
+
+from harness import BAD_INPUT, PATIENTLY, assert_one_sentence
+from spread import group_of, text_of
+
+
+def test_prepare_spreads_a_range_and_changes_no_row(cluster, key):
+    rows = [(f"{key}{number:03}", "free") for number in range(900)]
+    within = "--from", key, "--to", key + "~", *PATIENTLY
+    cluster("load", "-", stdin=text_of(*rows))
+    assert cluster("prepare", *within, "--for", 600).stdout == ""
+    assert len({group_of(cluster, row[0] + "+") for row in rows[::100]}) > 1
+    assert cluster("scan", *within).stdout == text_of(*rows)
+
+
+def test_prepare_says_if_there_is_nothing_to_spread(cluster, key):
+    assert "no key" in cluster("prepare", "--from", key, "--to", key + "~", "--for", 1).stderr
+
+
+def test_prepare_takes_at_most_a_day(cluster, key):
+    result = cluster("prepare", "--from", key, "--to", key + "~", "--for", 86401, expect=BAD_INPUT)
+    assert_one_sentence(result, "a day")
