@@ -4,6 +4,7 @@ import asyncio
 import collections
 import contextlib
 import itertools
+import json
 import os
 import random
 import re
@@ -13,8 +14,8 @@ import sys
 import threading
 
 import pytest
-from harness import (BAD_INPUT, NO, PATIENTLY, REFUSED, ROAMTREE, ROOT, TIMEOUT_S, assert_one_sentence,
-                     lines, wait_until)
+from harness import (BAD_INPUT, BENCH, NO, PATIENTLY, REFUSED, ROAMTREE, ROOT, TIMEOUT_S,
+                     assert_one_sentence, lines, wait_until)
 from spread import FILLER, ROWS, SMALL_NODES, apart, by_group, text_of
 from test_python import WITH_PACKAGE, raised, roamtree
 from test_tutorial import blocks
@@ -115,7 +116,8 @@ def test_bad_input(cluster, spread, key):
         watcher.batch()
     token = watcher.token
     for words, *flags in (("whole token", "--resume", token[:-1]), ("whole token", "--resume", "x"),
-                          ("empty", "--resume", ""), ("another range", "--resume", token, "--from", "a"),
+                          ("empty", "--resume", ""), ("empty", "--resume", "-"),
+                          ("another range", "--resume", token, "--from", "a"),
                           ("excludes", "--resume", token, "--with-rows"),
                           ("empty", "--from", "b", "--to", "a"), ("too long", "--from", "a" * 1026)):
         assert_one_sentence(cluster("watch", *flags, expect=BAD_INPUT), words)
@@ -133,7 +135,7 @@ def test_a_watcher_that_falls_behind_is_told_and_slows_no_writer(new_cluster):
         watcher.process.send_signal(signal.SIGCONT)
         assert "fallen behind" in watcher.process.communicate()[1]
         assert watcher.process.returncode == REFUSED
-        assert_one_sentence(cluster("watch", "--resume", watcher.token, expect=NO), "too old")
+        assert_one_sentence(cluster("watch", "--resume", "-", stdin=watcher.token + "\r\n", expect=NO), "too old")
         raised(roamtree.FellBehind, next, index.watch(resume=watcher.token))
 
 
@@ -248,3 +250,16 @@ def test_the_manuals_program_keeps_a_copy(cluster):
             assert next(counts) == 0
         finally:
             program.kill()
+
+
+def test_read_only_credentials_will_do(locked, key):
+    with watching(locked.cluster, *within(key), credentials=locked.certs / "read-only") as watcher:
+        watcher.batch()
+        locked.cluster("put", key, "seen")
+        assert watcher.batch() == [("put", key, "seen")]
+
+
+def test_the_benchmarks_watchers_see_every_timed_write(new_cluster):
+    run = new_cluster()("watch", "--keys", 100_000, "--watchers", 3, "--seconds", 1, "--json", program=BENCH)
+    figures = json.loads(run.stdout)
+    assert figures["watched_changes"] > 0 and figures["unseen_writes"] == figures["failed_watchers"] == 0

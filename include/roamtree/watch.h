@@ -24,7 +24,8 @@ struct WatchOptions {
   // groups that takes up to a second, and costs all writes a round trip for a moment. Turn it on if
   // you must never see a part of an atomic without the rest (journal/stream-of-changes.md).
   bool whole_instants = false;
-  // If nothing changes for this long, the call ends with only a fresh token.
+  // If nothing changes for this long, the call ends with only a fresh token. One that resumes after
+  // a pause may do so sooner.
   std::chrono::nanoseconds wait = std::chrono::seconds(10);
 };
 

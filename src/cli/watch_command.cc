@@ -1,6 +1,8 @@
 // The command that prints the changes to a range as they happen.
 #include <absl/strings/str_cat.h>
 
+#include <iostream>
+
 #include "base/keys.h"
 #include "cli/client_commands.h"
 #include "cli/commands.h"
@@ -9,6 +11,11 @@
 
 namespace roamtree::cli {
 namespace {
+
+// The token of a range in thousands of branches would drown the changes, so it is printed less
+// often.
+constexpr size_t kLongTokenBytes = 4096;
+constexpr Duration kLongTokenInterval = 400ms;
 
 struct WatchRequest {
   std::string from;
@@ -39,23 +46,34 @@ Failure failure_of(const Result& result, bool is_resuming) {
           "The watch has fallen behind, and would miss changes; begin again with --with-rows."};
 }
 
-void watch(Client& client, const WatchRequest& request) {
+std::string token_in(const std::string& argument) {
+  std::string token = argument;
+  if (argument == "-" && !(std::cin >> token)) token.clear();
   // To the library that means a new watch, but here it is most likely a variable that was not set.
-  if (request.resume == "")
-    throw bad_input("--resume is empty; give a token that a watch printed.");
+  if (token.empty()) throw bad_input("The token is empty; give one that a watch printed.");
+  return token;
+}
+
+void watch(Client& client, const WatchRequest& request) {
   WatchOptions options{.from = bytes_of(request.from, request.escaped),
                        .to = bytes_of(request.to, request.escaped),
-                       .resume = request.resume.value_or(""),
+                       .resume = request.resume ? token_in(*request.resume) : "",
                        .with_rows = request.with_rows};
+  Instant next_token_at{};
   for (bool is_resuming = request.resume.has_value();;) {
     Watched watched = client.watch(options);
     if (!watched.result.ok()) throw failure_of(watched.result, is_resuming);
     is_resuming &= watched.token == options.resume;
     std::string text;
     for (const KeyChange& change : watched.changes) append_line(text, change);
-    if (watched.in_force) absl::StrAppend(&text, "resume\t", watched.token, "\n");
+    const Instant now = std::chrono::steady_clock::now();
+    const bool prints_token = watched.in_force && now >= next_token_at;
+    if (prints_token) absl::StrAppend(&text, "resume\t", watched.token, "\n");
+    if (prints_token && watched.token.size() > kLongTokenBytes)
+      next_token_at = now + kLongTokenInterval;
     print(text);
     flush_output();
+    options.wait = prints_token ? WatchOptions().wait : kLongTokenInterval;
     options.resume = std::move(watched.token);
   }
 }
@@ -67,8 +85,9 @@ void add_watch_command(CLI::App& app, ClusterFlags& cluster) {
   CLI::App& command = add_client_command(
       app, cluster, "watch", "Print every change to a range, until it is stopped", request, watch);
   add_range_flags(command, *request);
-  CLI::Option* resume = add_parsed(command, "--resume", "TOKEN", request->resume, verbatim,
-                                   "Go on after a token that a watch printed in the last minute");
+  CLI::Option* resume =
+      add_parsed(command, "--resume", "TOKEN", request->resume, verbatim,
+                 "Go on after a token of the last minute; - reads it from standard input");
   // Off by default; see WatchOptions::with_rows.
   command.add_flag("--with-rows", request->with_rows, "Begin with the present rows, as puts")
       ->excludes(resume);

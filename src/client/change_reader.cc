@@ -15,21 +15,17 @@ using Kind = walk::Change::Kind;
 // Each answer may bring a window of rows.
 constexpr size_t kMostBeginningsAtOnce = 16;
 
-// Whether the group has been retired, or given up by a rescue.
-bool is_gone(GroupId group, const routing::Directory& directory) {
-  return raw(group) <= directory.get().last_group() && directory.members_of(group).empty();
-}
-
-// One request. A beginning has the top group, and is routed by its key.
+// A beginning has the top group, and is routed by its key. If a home does not have a cursor, each
+// member of its group is asked in turn.
 class ChangeCall final : public Call {
  public:
   using Done = std::function<void(const Result&, const pb::ChangeBatch&)>;
 
-  ChangeCall(GroupId group, std::string key, const pb::ChangeRequest& request,
+  ChangeCall(GroupId group, std::string key, pb::ChangeRequest request,
              const routing::Directory& directory, std::weak_ptr<bool> alive, Done done)
       : group_(group),
         key_(std::move(key)),
-        request_(serialize(request)),
+        request_(std::move(request)),
         directory_(directory),
         alive_(std::move(alive)),
         done_(std::move(done)) {}
@@ -42,25 +38,34 @@ class ChangeCall final : public Call {
   void describe(pb::Continuation& continuation) const override {
     continuation.set_group(raw(group_));
     continuation.set_key(key_);
-    continuation.set_read_changes(request_);
+    continuation.set_read_changes(serialize(request_));
   }
 
   Next take(pb::Reply& reply) override {
+    if (reply.status() == pb::Reply::NO) {
+      if (request_.member() == 0) unasked_ = directory_.members_of(group_);
+      if (unasked_.empty()) return Next::kFinish;
+      request_.set_member(raw(unasked_.back()));
+      unasked_.pop_back();
+      return Next::kRequest;
+    }
     return batch_.ParseFromString(reply.value()) ? Next::kFinish : Next::kNothing;
   }
 
   void finish(Outcome outcome, std::string message) override {
     if (alive_.expired()) return;
-    if (outcome == Outcome::kRefused && has_lost_its_group()) outcome = Outcome::kNo;
+    const bool is_lost = has_lost_its_group() || request_.member() != 0;
+    if (outcome == Outcome::kRefused && is_lost) outcome = Outcome::kNo;
     done_({.outcome = outcome, .message = std::move(message)}, batch_);
   }
 
  private:
-  bool has_lost_its_group() const { return group_ != kTopGroup && is_gone(group_, directory_); }
+  bool has_lost_its_group() const { return group_ != kTopGroup && directory_.is_retired(group_); }
 
   const GroupId group_;
   const std::string key_;
-  const std::string request_;
+  pb::ChangeRequest request_;
+  std::vector<PeerId> unasked_;
   const routing::Directory& directory_;
   const std::weak_ptr<bool> alive_;
   const Done done_;

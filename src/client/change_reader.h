@@ -78,6 +78,7 @@ class ChangeReader {
   // Whether the changes so far are known to make up one instant. With no mark, that can be known
   // only of a range that lies in one group.
   bool is_at_one_instant() const;
+  bool awaits_changes() const { return !reading_.empty(); }
   const StreamPlace& place() const { return place_; }
   std::string token() const { return place_.token({engine_.directory().get().cluster()}); }
   // While it is paused, the reader asks nothing. One answer from each group may still come.

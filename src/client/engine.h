@@ -106,7 +106,7 @@ struct EngineSettings {
   Duration min_backoff = 4ms;
   Duration max_backoff = 100ms;
   // How often a watch asks for changes.
-  Duration watch_interval = 40ms;
+  Duration watch_interval = 50ms;
   // A load is sent as writes of about this size.
   size_t load_chunk_bytes = 128 << 10;
   // Large writes wait while this much has yet to leave, so that no link's backlog overflows.

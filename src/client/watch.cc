@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kLongestWaitForRows = 10s;
 // A mark may have to wait this long for its turn (home/marks/mark_coordinator.h).
 constexpr Duration kLongestRestBetweenMarks = 3s;
+// Beyond this a token takes long to make, so a call waits a little for all the groups' answers.
+constexpr size_t kFewGroups = 16;
 // The most that is held back for an instant.
 constexpr size_t kMostHeldBytes = 256 << 20;
 
@@ -59,6 +61,11 @@ std::optional<Watched> Watch::answer(bool has_waited_enough) {
   const bool is_instant = reader_.is_at_one_instant();
   if (!whole_instants_ || is_instant || (changes_.empty() && !notes_.with_rows)) {
     if (changes_.empty() && has_been_in_force_ && !has_waited_enough) return std::nullopt;
+    if (reader_.place().legs().size() > kFewGroups && reader_.awaits_changes() &&
+        !has_waited_enough &&
+        engine_.timers().now() < given_at_ + 2 * engine_.settings().watch_interval) {
+      return std::nullopt;
+    }
     return give(UINT64_MAX, reader_.place(), is_instant || whole_instants_);
   }
   if (next_mark_ == nullptr) take_mark();
@@ -88,6 +95,7 @@ Watched Watch::give(uint64_t last_label, const StreamPlace& place, bool is_insta
   notes_.with_rows &= !watched.in_force;
   watched.token = place.token(notes_);
   has_been_in_force_ = watched.in_force;
+  given_at_ = engine_.timers().now();
   next_mark_.reset();
 
   std::vector<KeyChange> changes = std::exchange(changes_, {});

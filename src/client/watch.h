@@ -56,6 +56,7 @@ class Watch final : private ChangeReader::Listener {
   size_t held_bytes_ = 0;
   std::optional<Result> failure_;
   bool has_been_in_force_ = false;
+  Instant given_at_{};
   // The engine's callback watches this pointer.
   std::shared_ptr<NextMark> next_mark_;
 };

@@ -9,6 +9,7 @@
 #include "home/eras.h"
 #include "home/older_homes.h"
 #include "home/stream_memory.h"
+#include "home/stream_reading.h"
 
 namespace roamtree::home {
 namespace {
@@ -153,6 +154,11 @@ void Homes::reset_time() {
 }
 
 bool Homes::take(pb::Continuation& continuation) {
+  if (continuation.has_read_changes() &&
+      read_at_member(continuation, replicas_, walker_, transport_,
+                     {settings_.scan_window_bytes, counters_})) {
+    return true;
+  }
   const GroupId group{continuation.group()};
   if (Home* home = find(group)) {
     // Reading changes makes no key hot.

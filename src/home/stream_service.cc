@@ -3,11 +3,10 @@
 #include <algorithm>
 
 #include "base/bound.h"
-#include "base/check.h"
 #include "base/probes.h"
 #include "base/serialize.h"
 #include "home/atomic/pin_gate.h"
-#include "proto/stream.pb.h"
+#include "home/stream_reading.h"
 #include "tree/rows.h"
 
 namespace roamtree::home {
@@ -17,45 +16,17 @@ namespace {
 // to be good for a minute.
 const Bound kReviewIntervalMs{"milliseconds between reviews of subscriptions", 75'000,
                               /*least=*/1000};
-// An answer passes over at most so many windows of other keys' changes.
-constexpr uint64_t kWindowsSearched = 8;
 // What a range or a leaf counts towards a window, besides its bytes.
 constexpr size_t kFramingBytes = 32;
-
-// It was parsed when it arrived.
-pb::ChangeRequest request_of(const pb::Continuation& continuation) {
-  pb::ChangeRequest request;
-  RT_CHECK(request.ParseFromString(continuation.read_changes()));
-  return request;
-}
-
-void set_cursor(group::Cursor cursor, pb::ChangeBatch& batch) {
-  batch.mutable_cursor()->set_offset(cursor.offset);
-  batch.mutable_cursor()->set_digest(cursor.digest);
-}
 
 }  // namespace
 
 bool StreamService::has_cursor(const pb::Continuation& continuation) {
-  return request_of(continuation).has_cursor();
+  return change_request_of(continuation).has_cursor();
 }
 
 bool StreamService::needs_confirmation(const pb::Continuation& continuation) const {
-  return !find_cursor(request_of(continuation));
-}
-
-std::optional<group::Cursor> StreamService::find_cursor(const pb::ChangeRequest& request) const {
-  // A request for a group that has been retired is led to the owner of its key.
-  if (!request.has_cursor() || GroupId{request.group()} != leadership_.group().id()) {
-    return std::nullopt;
-  }
-  const pb::StreamCursor& named = request.cursor();
-  const std::optional<group::Cursor> cursor =
-      named.move() != 0 ? stream_.find_adoption(GroupId{named.source()}, named.move())
-                        : group::Cursor{named.offset(), named.digest()};
-  if (cursor && stream_.log().has(*cursor)) return cursor;
-  if (planted(Bug::kSkipLostChanges)) return stream_.log().end();
-  return std::nullopt;
+  return !find_cursor(change_request_of(continuation), leadership_.group());
 }
 
 void StreamService::renew(const KeyRange& range) {
@@ -64,7 +35,7 @@ void StreamService::renew(const KeyRange& range) {
 
 bool StreamService::begin(pb::Continuation& continuation, const group::OwnedBranch& owned) {
   const group::Group& group = leadership_.group();
-  const pb::ChangeRequest request = request_of(continuation);
+  const pb::ChangeRequest request = change_request_of(continuation);
   const KeyRange range{continuation.key(), request.bound()};
   renew(range);
   if (!stream_.is_subscribed(range)) return false;
@@ -128,35 +99,20 @@ KeyRanges StreamService::served_keys(const KeyRange& range) const {
 
 void StreamService::read(const pb::Continuation& continuation) {
   Counters& counters = responder_.counters();
-  const pb::ChangeRequest request = request_of(continuation);
-  const std::optional<group::Cursor> from = find_cursor(request);
+  const pb::ChangeRequest request = change_request_of(continuation);
+  const std::optional<group::Cursor> from = find_cursor(request, leadership_.group());
   pb::Reply& reply = responder_.answer(leadership_, continuation);
-  // A group that was founded after a rescue knows its era only from its keys (eras.h). One that has
-  // none can only lead a reader on to other groups, so it is believed in any era.
-  if (leadership_.group().branch_count() == 0) reply.set_era(continuation.era());
+  state_era(leadership_.group(), continuation, reply);
   if (!from) {
     counters.stream_cursors_lost++;
     return reply.set_status(pb::Reply::NO);
   }
   const KeyRange range{continuation.key(), request.bound()};
   renew(range);
-  const uint64_t until = std::min(request.has_until() ? request.until() : UINT64_MAX,
-                                  from->offset + kWindowsSearched * window_bytes_);
   pb::ChangeBatch batch;
-  std::string& list = *batch.mutable_changes();
-  const group::Cursor to = stream_.log().read(*from, [&](uint64_t offset, std::string_view record) {
-    if (offset >= until || list.size() >= window_bytes_) return false;
-    std::optional<walk::Change> change = walk::take_change(record);
-    if (!change || !change->touches(range)) return true;
-    if (change->kind == walk::Change::Kind::kRetime && !request.with_retimes()) return true;
-    if (!request.with_previous()) change->previous.reset();
-    walk::append_change(list, *change);
-    counters.streamed_changes++;
-    return true;
-  });
-  set_cursor(to, batch);
-  if (to == stream_.log().end()) describe_end(range, batch);
-  counters.stream_reads++;
+  if (read_stream(stream_.log(), *from, range, request, {window_bytes_, counters}, batch)) {
+    describe_end(range, batch);
+  }
   serialize(batch, *reply.mutable_value());
 }
 

@@ -5,15 +5,12 @@
 // majority must confirm only a beginning, and that a cursor cannot be read from.
 #pragma once
 
-#include <optional>
-
 #include "home/leadership.h"
 #include "home/move/mover.h"
 #include "home/responder.h"
 
 namespace roamtree::pb {
 class ChangeBatch;
-class ChangeRequest;
 }  // namespace roamtree::pb
 
 namespace roamtree::home {
@@ -38,7 +35,6 @@ class StreamService {
   Instant turn(Instant now);
 
  private:
-  std::optional<group::Cursor> find_cursor(const pb::ChangeRequest& request) const;
   void renew(const KeyRange& range);
   // Returns the keys whose rows it has packed, or none if a node is missing.
   KeyRanges pack_rows(const KeyRange& range, const tree::Branch& branch, std::string& packed) const;

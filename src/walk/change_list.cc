@@ -48,6 +48,13 @@ void append_change(std::string& list, const Change& change) {
   append_number(list, change.move);
 }
 
+[[gnu::flatten]] bool is_row_outside(std::string_view list, const KeyRange& range) {
+  uint64_t tag = 0;
+  std::string_view key;
+  return tree::take_varint(list, tag) && (tag & ~kHasPrevious) < raw(Kind::kEraseRange) &&
+         tree::take_sized(list, tree::kMaxRowKeyBytes, key) && !range.contains(key);
+}
+
 std::optional<Change> take_change(std::string_view& list) {
   std::string_view rest = list;
   uint64_t tag = 0;

@@ -59,5 +59,8 @@ void append_change(std::string& list, const Change& change);
 // any bytes: returns nothing, and leaves the list as it was, if it is empty or begins with no
 // change.
 std::optional<Change> take_change(std::string_view& list);
+// Whether the list begins with a change to one row that is not in the range. This is quicker than
+// taking it.
+bool is_row_outside(std::string_view list, const KeyRange& range);
 
 }  // namespace roamtree::walk

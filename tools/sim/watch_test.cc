@@ -38,10 +38,10 @@ class WatchStory : public TravelStory {
     return ended;
   }
 
-  // The changes until a call has none, as "KEY PREVIOUS>VALUE".
+  // The changes of the next few seconds, as "KEY PREVIOUS>VALUE".
   Keys changes() {
     Keys seen;
-    for (size_t before = SIZE_MAX; std::exchange(before, seen.size()) != seen.size();) {
+    for (const Instant end = cluster.now() + 3s; cluster.now() < end;) {
       const Watched watched = next();
       EXPECT_TRUE(watched.result.ok()) << watched.result.message;
       for (const KeyChange& change : watched.changes) {
@@ -51,6 +51,12 @@ class WatchStory : public TravelStory {
       }
     }
     return seen;
+  }
+
+  // The first call may only check the token's cursors.
+  Outcome outcome_of_resuming() {
+    const Outcome first = next().result.outcome;
+    return first == Outcome::kDone ? next().result.outcome : first;
   }
 
   size_t most_bytes_kept_by_a_server() {
@@ -81,11 +87,9 @@ TEST_P(WatchStory, KeysAreFollowedThoughTheirRouteCannotBeRecorded) {
   const std::string key = &cluster.home_of("a1") == &cluster.leader_of(kTopGroup) ? "b1" : "a1";
   ASSERT_TRUE(cluster.begin_move({key, key + "~"}, cluster.owner_of("c")));
   ASSERT_TRUE(cluster.wait_for(routes));
-  ASSERT_TRUE(bob.put(key + "~", "stays").ok());
-  EXPECT_THAT(changes(), ElementsAre(key + "~ >stays"));
-  routes.release();
-  bob.put(key, "moved");
+  ASSERT_TRUE(bob.put(key, "moved").ok());
   EXPECT_THAT(changes(), ElementsAre(key + " >moved"));
+  routes.release();
 }
 
 TEST_P(WatchStory, ANewHomeHasWhatTheOldOneNeverSent) {
@@ -95,6 +99,22 @@ TEST_P(WatchStory, ANewHomeHasWhatTheOldOneNeverSent) {
   bob.put("a1", "after");
   EXPECT_THAT(changes(), ElementsAre("a1 >before", "a1 before>after"));
   home.start();
+}
+
+TEST_P(WatchStory, AnotherMemberHasWhatARestartedHomeLacks) {
+  const GroupId group = cluster.owner_of("a1");
+  SimulatedServer& home = cluster.leader_of(group);
+  bob.put("a1", "before");
+  // It takes a checkpoint meanwhile.
+  cluster.wait(40s);
+  home.kill();
+  home.start();
+  ASSERT_EQ(cluster.wait_until_healthy(), "");
+  cluster.leader_of(group).process().replicas().find(group)->transfer_leadership(home.id());
+  cluster.wait(200ms);
+  bob.put("a1", "after");
+  EXPECT_THAT(changes(), ElementsAre("a1 >before", "a1 before>after"));
+  EXPECT_GT(total_of("stream_cursors_lost", cluster), 0);
 }
 
 TEST_P(WatchStory, ATokenIsGoodForAMinuteInAnotherProcess) {
@@ -123,9 +143,7 @@ TEST_P(WatchStory, ALapseIsReportedThoughAnotherWatcherKeptTheStreamAlive) {
   for (const Instant end = cluster.now() + 155s; cluster.now() < end;) next();
   bob.put("a2", "unseen");
   options = lapsing;
-  Outcome outcome = next().result.outcome;
-  if (outcome == Outcome::kDone) outcome = next().result.outcome;
-  EXPECT_EQ(outcome, Outcome::kNo);
+  EXPECT_EQ(outcome_of_resuming(), Outcome::kNo);
 }
 
 TEST_P(WatchStory, AServersStreamsShareOneBound) {
@@ -135,6 +153,30 @@ TEST_P(WatchStory, AServersStreamsShareOneBound) {
   cluster.wait(1s);
   EXPECT_LE(most_bytes_kept_by_a_server(), kServersStreamBytes);
   EXPECT_EQ(next().result.outcome, Outcome::kNo);
+}
+
+TEST_P(WatchStory, ARescueIsReportedAndAGroupFoundedAfterItCanBeLeft) {
+  std::deque<SimulatedServer>& servers = cluster.servers();
+  for (const size_t lost : {1, 2}) servers[lost].kill();
+  cluster.wait(3s);
+  ASSERT_EQ(cluster.rescue({{servers[1].address(), servers[2].address()}, true}).outcome,
+            Outcome::kDone);
+  EXPECT_EQ(outcome_of_resuming(), Outcome::kNo);
+
+  const uint32_t last_old_group = cluster.directory().last_group();
+  for (int added = 0; added < 3; added++) cluster.add_server();
+  ASSERT_TRUE(
+      cluster.wait_until([&] { return cluster.directory().last_group() > last_old_group; }, 120s));
+  ASSERT_EQ(cluster.wait_until_healthy(), "");
+  const GroupId first = cluster.owner_of("e");
+  ASSERT_EQ(cluster.move({"e", "f"}, GroupId{cluster.directory().last_group()}), "");
+  options = {.from = "e", .to = "f", .wait = 2s};
+  ASSERT_TRUE(next().in_force);
+  cluster.wait(1s);
+  ASSERT_EQ(cluster.move({"e", "f"}, first), "");
+  cluster.wait(1s);
+  bob.put("e", "moved");
+  EXPECT_THAT(changes(), ElementsAre("e >moved"));
 }
 
 TEST_P(WatchStory, AShiftOfHoldsIsNoChange) {
