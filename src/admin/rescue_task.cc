@@ -11,7 +11,6 @@
 //
 // Each step is logged by its group, and none is undone. If this is cut short, running it again
 // finishes the work in a later era. See journal/lost-majority.md.
-#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -22,6 +21,8 @@
 
 #include "admin/group_salvage.h"
 #include "admin/ownership_check.h"
+#include "admin/rescue_checks.h"
+#include "admin/rescue_plan.h"
 #include "admin/task.h"
 #include "balance/layout.h"
 #include "balance/settlement.h"
@@ -30,102 +31,6 @@
 
 namespace roamtree::admin {
 namespace {
-
-constexpr const char* kNothingToRescue =
-    "No group has lost its majority with those servers, so there is nothing to rescue.";
-
-constexpr const char* kWarning =
-    R"(THIS CAN LOSE ACKNOWLEDGED WRITES. These groups would carry on from one copy:
-{}Whatever that copy lacks is gone for good, and nothing can tell which writes those were: a key may
-go back to an older value, a deleted one may return, and a retry may take effect twice. Rows that
-had just moved into one of these groups may be lost however old they are.
-STOP the lost servers first, and keep them from starting with their disks. That they do not answer
-does not show that they are stopped: if they are only cut off, they go on answering the clients on
-their side, and can sell a seat that is sold here too.
-If any of them can be started with its disk, do that instead: it loses nothing.
-Nothing has changed. To go ahead, run this again with --accept-data-loss.)";
-
-constexpr const char* kWarningOnDisputes =
-    R"(THIS CAN LOSE ACKNOWLEDGED WRITES. The groups disagree about who holds which keys:
-{}Keys with several owners would stay with the one that got them last, and what the others hold there
-is gone for good. Keys with no owner would begin again, empty.
-Nothing has changed. To go ahead, run this again with --accept-data-loss.)";
-
-constexpr const char* kWarningOnGoingBack =
-    R"(THIS CAN LOSE ACKNOWLEDGED WRITES. Some groups have stopped, since their disks are older than
-those of others. They would carry on from those disks, and what those lack is gone for good.
-Nothing has changed. To go ahead, run this again with --accept-data-loss.)";
-
-constexpr const char* kWarningOnRoutes =
-    R"(THIS CAN LOSE ACKNOWLEDGED WRITES. Some routes lead to a group that does not hold their keys, as
-they do if both ends of a move were restored from before it. They would lead to the group that
-holds the keys now, and what was written since that move is gone for good.
-Nothing has changed. To go ahead, run this again with --accept-data-loss.)";
-
-constexpr const char* kWarningOnFinishing =
-    R"(THIS CAN LOSE ACKNOWLEDGED WRITES. An earlier rescue is not finished. Keys that it has left with
-no owner would begin again, empty.
-Nothing has changed. To finish it, run this again with --accept-data-loss.)";
-
-constexpr const char* kClocksDisagree =
-    "The clocks of this machine and of the servers disagree by over 10 s, and a rescue is "
-    "dated by them; correct those that are wrong, and run this again.";
-
-constexpr const char* kOutranked =
-    "Another rescue outranks this one. Unless that one is still running, run this again.";
-
-constexpr const char* kHowToRestore =
-    "\nTo put the lost keys back from a backup, give its file for BACKUP. This keeps every key "
-    "that "
-    "is there by then, but also brings back those that were deleted since the backup:";
-
-// Two rescues with no server in common are further apart than this.
-constexpr std::chrono::milliseconds kMostDisagreement = 10s;
-
-// The median of the operator's and the servers' clocks, if most of them are close to it.
-std::optional<WallTime> time_of_most_clocks(const ClusterStatus& status, WallTime own) {
-  std::vector<WallTime> times{own};
-  for (const ClusterStatus::Server& server : status.servers) {
-    if (server.up && server.system_clock != WallTime{}) times.push_back(server.system_clock);
-  }
-  std::ranges::sort(times);
-  const WallTime median = times[times.size() / 2];
-  const size_t close = std::ranges::count_if(
-      times, [&](WallTime time) { return std::chrono::abs(time - median) <= kMostDisagreement; });
-  return 2 * close > times.size() ? std::optional(median) : std::nullopt;
-}
-
-// For a shell, whatever bytes the keys hold.
-std::string restore_command(const KeyRange& range) {
-  std::string command = "roamtree restore BACKUP --only-absent --escaped";
-  for (const auto& [flag, key] : {std::pair("from", range.low), std::pair("to", range.high)}) {
-    if (key.empty()) continue;
-    command += fmt::format(" --{}='{}'", flag, absl::StrReplaceAll(escape(key), {{"'", "\\x27"}}));
-  }
-  return command;
-}
-
-std::vector<std::string> doubts_of(const GroupSalvage& salvage) {
-  std::vector<std::string> lines;
-  for (const KeyRange& range : salvage.unchecked()) {
-    lines.push_back(fmt::format(
-        "UNCHECKED: the keys {} come from a copy that is too damaged to show whether its disk "
-        "has dropped a write.",
-        in_words(range)));
-  }
-  for (const KeyRange& range : salvage.doubtful()) {
-    lines.push_back(fmt::format(
-        "DOUBTFUL: the keys {} may show a recent write that had failed, or lack one that had not.",
-        in_words(range)));
-  }
-  return lines;
-}
-
-// The sound copy that a group is revived from.
-struct Survivor {
-  std::string server;
-  uint64_t last_term = 0;
-};
 
 class RescueTask final : public AdminTask {
  public:
@@ -139,8 +44,8 @@ class RescueTask final : public AdminTask {
     if (result()) return;
     if (request_.accept_data_loss && !give_notice(status)) return;
     if (!salvage(status)) return;
-    if (revives_any() && !request_.accept_data_loss) {
-      return warn(fmt::format(kWarning, describe_revivals()));
+    if (plan_.revives_any() && !request_.accept_data_loss) {
+      return warn(fmt::format(kWarning, plan_.describe_revivals()));
     }
     if (!request_.accept_data_loss) return warn(kWarningOnFinishing);
     if (!settlements_) freeze(status);
@@ -149,8 +54,8 @@ class RescueTask final : public AdminTask {
 
   void receive(PeerId from, const pb::ControlMessage& message) override {
     if (message.has_salvage_answer()) {
-      const auto found = salvages_.find(GroupId{message.salvage_answer().group()});
-      if (found != salvages_.end() && found->second.receive(from, message.salvage_answer())) {
+      const auto found = plan_.salvages.find(GroupId{message.salvage_answer().group()});
+      if (found != plan_.salvages.end() && found->second.receive(from, message.salvage_answer())) {
         progressed();
       }
       return announce_losses();
@@ -168,7 +73,7 @@ class RescueTask final : public AdminTask {
   AdminResult give_up() const override {
     if (!running_.empty()) return {Outcome::kRefused, running_};
     if (ownership_ && !ownership_->is_done()) return {Outcome::kRefused, kOwnershipUnknown};
-    for (const GroupSalvage& salvage : std::views::values(salvages_)) {
+    for (const GroupSalvage& salvage : std::views::values(plan_.salvages)) {
       if (const std::string error = salvage.read_error(); !error.empty()) {
         return {request_.accept_data_loss ? Outcome::kUnknown : Outcome::kRefused, error};
       }
@@ -179,7 +84,7 @@ class RescueTask final : public AdminTask {
               " stopped answering, and its copies may be needed; start it, and run this again."};
     }
     if (!era_ && has_awaited_election()) return {Outcome::kRefused, kOwnershipUnknown};
-    if (!era_ || (revives_any() && !request_.accept_data_loss)) return AdminTask::give_up();
+    if (!era_ || (plan_.revives_any() && !request_.accept_data_loss)) return AdminTask::give_up();
     return {Outcome::kUnknown,
             "The rescue is not finished, and no keys can move until it is. See `roamtree status` "
             "for the group that has no leader, or the server that is down, and run this again."};
@@ -187,21 +92,11 @@ class RescueTask final : public AdminTask {
 
  private:
   bool begin(const ClusterStatus& status) {
-    // The new era is also no less than the time in seconds, since the lost servers may have seen a
-    // rescue that no other server has. Only that time orders the two, so no one clock decides it.
     const std::optional<WallTime> now = time_of_most_clocks(status, context_.clock.wall());
-    const uint64_t seconds = to_unix_ms(now.value_or(WallTime{})) / 1000;
-    Era latest = std::max(status.era, context_.transport.era());
-    // A rescue of this very second may share its era, unless a server that is down has entered it.
-    const bool all_up = std::ranges::all_of(status.servers, &ClusterStatus::Server::up);
-    for (const ClusterStatus::Server& server : status.servers) {
-      const Era noticed = net::latest_era(server.lineage);
-      if (!all_up || raw(noticed) != seconds) latest = std::max(latest, noticed);
-    }
-    const auto era = static_cast<Era>(std::max<uint64_t>(seconds, raw(latest) + 1));
-    std::string problem = check_servers(status);
+    const Era era = era_for_rescue(status, context_.transport.era(), now);
+    std::string problem = check_lost_servers(status, request_.lost);
     if (problem.empty()) {
-      problem = find_running_lost_server(status);
+      problem = running_ = find_running_lost_server(status, request_.lost);
       // What was heard may have been its last packet.
       if (!problem.empty() && context_.clock.now() < began_ + 2 * kLatelyHeard) return false;
     }
@@ -250,45 +145,13 @@ class RescueTask final : public AdminTask {
       if (knows && server.lineage_is_saved) notified_.insert(server.address);
     }
     for (const ClusterStatus::Group& group : status.groups) {
-      const auto survivor = survivors_.find(group.id);
-      if (survivor != survivors_.end()) is_saved &= notified_.contains(survivor->second.server);
-      if (!salvages_.contains(group.id)) continue;
+      const auto survivor = plan_.survivors.find(group.id);
+      if (survivor != plan_.survivors.end())
+        is_saved &= notified_.contains(survivor->second.server);
+      if (!plan_.salvages.contains(group.id)) continue;
       for (const std::string& holder : group.holders) is_saved &= notified_.contains(holder);
     }
     return is_saved;
-  }
-
-  std::string check_servers(const ClusterStatus& status) const {
-    for (const std::string& address : request_.lost) {
-      if (std::ranges::count(status.servers, address, &ClusterStatus::Server::address) == 0) {
-        return address + " is not in this cluster; give an address that `roamtree status` lists.";
-      }
-    }
-    for (const ClusterStatus::Server& server : status.servers) {
-      const bool is_named = std::ranges::count(request_.lost, server.address) != 0;
-      if (is_named && server.up) return server.address + " answers; stop it, or leave it out.";
-      const auto is_missed = [&](const ClusterStatus::Group& group) {
-        return (group.founded || group.may_lack_commits) && !group.has_majority &&
-               group.names(server.address);
-      };
-      if (!is_named && !server.up && std::ranges::any_of(status.groups, is_missed)) {
-        return server.address + " is down too; start it, or name it among the lost.";
-      }
-    }
-    return "";
-  }
-
-  // The operator's machine may be the only one that cannot reach it.
-  std::string find_running_lost_server(const ClusterStatus& status) {
-    running_.clear();
-    for (const ClusterStatus::Server& server : status.servers) {
-      if (server.heard_by.empty() || std::ranges::count(request_.lost, server.address) == 0)
-        continue;
-      running_ =
-          fmt::format("{} is still running, since {} hears from it; stop it, or leave it out.",
-                      server.address, server.heard_by);
-    }
-    return running_;
   }
 
   std::string choose_survivors(const ClusterStatus& status, Era era) {
@@ -310,12 +173,13 @@ class RescueTask final : public AdminTask {
             raw(group.id), group.members.front());
       }
       if (group.best_copy.empty() || group.servers_ahead_in_quarantine() > 0) {
-        salvages_.try_emplace(group.id, context_, group, era, !request_.accept_data_loss);
+        plan_.salvages.try_emplace(group.id, context_, group, era, !request_.accept_data_loss);
       } else {
-        survivors_[group.id] = {group.best_copy, group.best_end.term};
+        plan_.survivors[group.id] = {group.best_copy, group.best_end.term};
       }
     }
-    if (!revives_any() && std::ranges::none_of(status.groups, &ClusterStatus::Group::frozen)) {
+    if (!plan_.revives_any() &&
+        std::ranges::none_of(status.groups, &ClusterStatus::Group::frozen)) {
       if (!status.all_owners_led()) return kNothingToRescue;
       ownership_.emplace(context_);
       has_group_gone_back_ = std::ranges::any_of(status.groups, &ClusterStatus::Group::went_back);
@@ -344,69 +208,20 @@ class RescueTask final : public AdminTask {
   void spare_recovered_groups(const ClusterStatus& status) {
     for (const ClusterStatus::Group& group : status.groups) {
       if (!group.has_majority || group.era == *era_) continue;
-      if (survivors_.erase(group.id) + salvages_.erase(group.id) == 0) continue;
-      if (!request_.accept_data_loss && !revives_any())
+      if (plan_.survivors.erase(group.id) + plan_.salvages.erase(group.id) == 0) continue;
+      if (!request_.accept_data_loss && !plan_.revives_any())
         finish(Outcome::kBadInput, kNothingToRescue);
     }
   }
 
-  bool revives_any() const { return !survivors_.empty() || !salvages_.empty(); }
-
   // Advances every group's salvage. Returns whether all are done.
   bool salvage(const ClusterStatus& status) {
     for (const ClusterStatus::Group& group : status.groups) {
-      const auto found = salvages_.find(group.id);
-      if (found != salvages_.end()) found->second.surveyed(group);
+      const auto found = plan_.salvages.find(group.id);
+      if (found != plan_.salvages.end()) found->second.surveyed(group);
     }
     announce_losses();
-    return std::ranges::all_of(std::views::values(salvages_), &GroupSalvage::is_done);
-  }
-
-  std::string describe_revivals() const {
-    std::string lines;
-    for (const auto& [group, survivor] : survivors_) {
-      lines += fmt::format("  group {} on {}\n", raw(group), survivor.server);
-    }
-    for (const auto& [group, salvage] : salvages_) {
-      lines += fmt::format("  group {} {}\n", raw(group), salvage.source());
-      for (const KeyRange& range : salvage.lost()) {
-        lines += fmt::format("    It would lose the keys {}.\n", in_words(range));
-      }
-      for (const KeyRange& range : salvage.stale()) {
-        lines += fmt::format("    The keys {} would come from a copy that may be out of date.\n",
-                             in_words(range));
-      }
-      for (const std::string& line : doubts_of(salvage)) lines += "    " + line + '\n';
-    }
-    return lines;
-  }
-
-  std::vector<std::string> losses() const {
-    std::vector<std::string> lines;
-    for (const auto& [group, salvage] : salvages_) {
-      if (!salvage.is_installing() && !salvage.is_done()) continue;
-      lines.push_back(fmt::format("Group {} is revived {}.", raw(group), salvage.source()));
-      for (const KeyRange& range : salvage.lost()) {
-        lines.push_back(fmt::format("LOST: the keys {}, except any put since the last checkpoint.",
-                                    in_words(range)));
-        lines.push_back(how_to_refill(range));
-      }
-      for (const KeyRange& range : salvage.stale()) {
-        lines.push_back(fmt::format("STALE: the keys {} came from a copy that may be out of date.",
-                                    in_words(range)));
-      }
-      std::ranges::move(doubts_of(salvage), std::back_inserter(lines));
-    }
-    for (const KeyRange& range : unclaimed_) {
-      lines.push_back(fmt::format("LOST: all keys {}.", in_words(range)));
-      lines.push_back(how_to_refill(range));
-    }
-    for (const auto& [group, range] : overruled_) {
-      lines.push_back(
-          fmt::format("LOST: what only group {} had of the keys {}; another group keeps them.",
-                      raw(group), in_words(range)));
-    }
-    return lines;
+    return std::ranges::all_of(std::views::values(plan_.salvages), &GroupSalvage::is_done);
   }
 
   // A group that was neither revived nor giving these keys away may have served them until now.
@@ -419,20 +234,8 @@ class RescueTask final : public AdminTask {
       }
       const KeyRanges given_up = routing::to_ranges(settlements_->at(group).given_up());
       for (const KeyRange& range : intersection_of(served, given_up))
-        overruled_.emplace_back(group, range);
+        plan_.overruled.emplace_back(group, range);
     }
-  }
-
-  std::string describe_losses() const {
-    std::string text;
-    for (const std::string& line : losses()) text += '\n' + line;
-    KeyRanges lost = unclaimed_;
-    for (const GroupSalvage& salvage : std::views::values(salvages_)) {
-      lost = union_of(lost, salvage.lost());
-    }
-    if (!lost.empty()) text += kHowToRestore;
-    for (const KeyRange& range : lost) text += "\n  " + restore_command(range);
-    return text;
   }
 
   std::string remind_of_lost_servers() const {
@@ -444,7 +247,7 @@ class RescueTask final : public AdminTask {
   // Requests leave at the end of the turn, so this comes before those that were just made.
   void announce_losses() {
     if (!request_.accept_data_loss || !request_.announce) return;
-    for (const std::string& line : losses()) {
+    for (const std::string& line : plan_.losses()) {
       if (announced_.insert(line).second) request_.announce(line);
     }
   }
@@ -452,7 +255,8 @@ class RescueTask final : public AdminTask {
   void freeze(const ClusterStatus& status) {
     bool all_frozen = true;
     for (const ClusterStatus::Group& group : status.groups) {
-      const bool is_chosen = survivors_.contains(group.id) || salvages_.contains(group.id);
+      const bool is_chosen =
+          plan_.survivors.contains(group.id) || plan_.salvages.contains(group.id);
       const bool has_begun = group.founded || !group.leader.empty() || is_chosen;
       if (!give_up_outdated_copies(group)) all_frozen = false;
       if (is_chosen && has_silent_member(status, group)) all_frozen = false;
@@ -460,8 +264,8 @@ class RescueTask final : public AdminTask {
       all_frozen = false;
       // A revived group may have grown, and have another leader by now.
       const bool is_revived = group.era == *era_ && !group.leader.empty();
-      if (const auto survivor = survivors_.find(group.id);
-          survivor != survivors_.end() && !is_revived) {
+      if (const auto survivor = plan_.survivors.find(group.id);
+          survivor != plan_.survivors.end() && !is_revived) {
         pb::Rescue::Revive& revive = *step_for(group.id, survivor->second.server).mutable_revive();
         revive.set_last_term(survivor->second.last_term);
         if (group.id == kTopGroup) {
@@ -474,7 +278,7 @@ class RescueTask final : public AdminTask {
     // A new group may have taken a branch meanwhile. A survey that begins now will show it.
     if (std::exchange(were_all_frozen_, all_frozen) && all_frozen) {
       settlements_ = balance::settle(frozen_);
-      unclaimed_ = routing::to_ranges(settlements_->at(kFirstGroup).emptied());
+      plan_.unclaimed = routing::to_ranges(settlements_->at(kFirstGroup).emptied());
       note_overruled_claims();
       announce_losses();
     }
@@ -505,15 +309,15 @@ class RescueTask final : public AdminTask {
       *step_for(group.id, group.leader).mutable_settle() = settlement->second;
     }
     if (!settlements_->empty()) return;
-    if (!revives_any()) {
-      return finish(Outcome::kDone, "Every key has one owner again." + describe_losses());
+    if (!plan_.revives_any()) {
+      return finish(Outcome::kDone, "Every key has one owner again." + plan_.describe_losses());
     }
     finish(Outcome::kDone,
            fmt::format("Revived {} groups, which may lack their latest writes. Each has ONE copy "
                        "until it has {} more machines: add them now.{}{}",
-                       survivors_.size() + salvages_.size(),
+                       plan_.survivors.size() + plan_.salvages.size(),
                        status.replicas == balance::kUsualReplicas ? "two" : "four",
-                       describe_losses(), remind_of_lost_servers()));
+                       plan_.describe_losses(), remind_of_lost_servers()));
   }
 
   pb::Rescue& step_for(GroupId group, const std::string& server) const {
@@ -538,15 +342,11 @@ class RescueTask final : public AdminTask {
   bool has_group_gone_back_ = false;
   // A route leads to a group that does not hold its keys.
   bool has_dead_end_ = false;
-  std::map<GroupId, Survivor> survivors_;
-  std::map<GroupId, GroupSalvage> salvages_;
+  RescuePlan plan_;
   std::map<GroupId, pb::RescueAnswer> frozen_;
   bool were_all_frozen_ = false;
   // The settlements that their groups have yet to apply. Empty until every group is frozen.
   std::optional<std::map<GroupId, pb::Settlement>> settlements_;
-  // The keys that no group held.
-  KeyRanges unclaimed_;
-  std::vector<std::pair<GroupId, KeyRange>> overruled_;
   std::set<std::string> announced_;
 };
 

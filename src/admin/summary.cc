@@ -1,37 +1,20 @@
-// Builds a ClusterStatus from the servers' answers, with its notes on who waits for whom.
+// Builds a ClusterStatus from the servers' answers, and finds out who waits for whom.
 
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <set>
 
+#include "admin/notes.h"
 #include "admin/status.h"
 #include "balance/layout.h"
 #include "balance/settings.h"
 #include "base/features.h"
-#include "base/uuid.h"
 #include "net/lineage.h"
 #include "tree/node.h"
 
 namespace roamtree::admin {
 namespace {
-
-// "a", "a and b", "a, b and c".
-std::string in_words(const std::vector<std::string>& items) {
-  if (items.size() < 2) return items.empty() ? "" : items.front();
-  return fmt::format("{} and {}", fmt::join(items.begin(), items.end() - 1, ", "), items.back());
-}
-
-std::string groups_in_words(const std::vector<GroupId>& groups) {
-  std::vector<std::string> numbers;
-  for (const GroupId group : groups) numbers.push_back(std::to_string(raw(group)));
-  return (groups.size() == 1 ? "group " : "groups ") + in_words(numbers);
-}
-
-using Addresses = std::vector<std::string>;
-
-// Members that are all up have recovered and elected a leader long before this.
-constexpr Duration kLongestRecovery = 30s;
 
 // The voters in a replica's log, and whoever else it waits for, such as one that was leaving, as
 // far as the directory no longer names them.
@@ -41,35 +24,6 @@ std::set<uint64_t> former_voters(const pb::Directory::Group& listed,
   servers.insert(replica.waiting_for().begin(), replica.waiting_for().end());
   std::erase_if(servers, [&](uint64_t server) { return balance::names(listed, PeerId{server}); });
   return servers;
-}
-
-// A replica that does not vote yet.
-struct Wait {
-  std::string server;
-  // The servers that it must hear from, and that are down.
-  Addresses down;
-  bool refilling = false;
-
-  auto operator<=>(const Wait&) const = default;
-};
-
-std::string in_words(const Wait& wait, const std::vector<GroupId>& groups) {
-  if (wait.down.empty()) {
-    return fmt::format("{} is catching up in {}, and does not vote there yet.", wait.server,
-                       groups_in_words(groups));
-  }
-  const std::string way_out =
-      wait.refilling
-          ? fmt::format("--trust-disk does not help on {}, whose copy is empty or incomplete.",
-                        wait.server)
-          : fmt::format(
-                "If that cannot be done, and you are sure that the disk of {0} is the one "
-                "it last ran with, restart {0} with --trust-disk.",
-                wait.server);
-  return fmt::format(
-      "{0} has restarted, and waits for {2} before it votes in {1}: its disk might be an old copy, "
-      "and lack writes that only {2} can give back. Start {2}. {3}",
-      wait.server, groups_in_words(groups), in_words(wait.down), way_out);
 }
 
 class Summary {
@@ -96,9 +50,6 @@ class Summary {
   void explain_missing_commits(GroupId id, const pb::ReplicaReport& best);
   void find_lack_of_room(pb::Directory directory,
                          const std::map<PeerId, pb::ServerStatus>& answers);
-  void write_notes();
-  void write_notes_on_time();
-  Addresses awaited_for_upgrade() const;
   std::string address_of(uint64_t server) const;
   bool is_up(uint64_t server) const;
 
@@ -106,39 +57,8 @@ class Summary {
   std::map<PeerId, size_t> places_;
   std::map<GroupId, Replicas> replicas_;
   std::map<std::pair<GroupId, PeerId>, std::vector<pb::Outage>> outages_;
-  std::map<Wait, std::vector<GroupId>> recovering_;
-  // Groups that have no leader, though enough voters are up to elect one.
-  std::vector<GroupId> electing_;
-  // Other groups that have no leader or are not founded, keyed by their members that are down.
-  std::map<Addresses, std::vector<GroupId>> leaderless_;
-  std::map<Addresses, std::vector<GroupId>> unfounded_;
-  // Groups whose members are up but have no leader, keyed by the leavers that are down and awaited.
-  std::map<Addresses, std::vector<GroupId>> held_up_;
-  // Groups that have no leader because one of only two voters is down, keyed by that voter.
-  std::map<std::string, std::vector<GroupId>> one_of_two_down_;
-  // The same, where the other voter may lack commits.
-  std::map<std::string, std::vector<GroupId>> last_voter_down_;
-  std::map<std::string, std::vector<GroupId>> stuck_;
-  std::map<std::string, std::vector<GroupId>> demoted_;
-  std::map<std::string, std::vector<GroupId>> superseded_;
-  // Groups with no majority, keyed by a server that is up, is awaited, and has no replica open.
-  std::map<std::string, std::set<GroupId>> unopened_;
-  std::vector<GroupId> changing_;
-  std::vector<GroupId> on_few_machines_;
-  std::set<std::string> short_of_room_;
-  // Members that are down or draining, and whose place only full servers could take.
-  std::set<std::string> irreplaceable_;
-  Addresses overfull_;
   std::map<GroupId, std::vector<ClusterStatus::QuarantinedCopy>> quarantined_;
-  std::vector<GroupId> damaged_;
-  std::vector<GroupId> halted_;
-  std::vector<GroupId> stalled_;
-  // Groups that may lack commits, keyed by the members that have lost entries, or by the only
-  // voter.
-  std::map<Addresses, std::vector<GroupId>> forgetful_;
-  std::map<std::string, std::vector<GroupId>> lone_voters_;
-  // Groups whose best log is from before these servers, which are down, were replaced.
-  std::map<Addresses, std::vector<GroupId>> awaiting_former_;
+  Findings found_;
   const size_t group_size_;
 };
 
@@ -161,8 +81,7 @@ Summary::Summary(const pb::Directory& directory, const std::map<PeerId, pb::Serv
   }
   for (const pb::Directory::Group& listed : directory.groups()) add_group(listed);
   find_lack_of_room(directory, answers);
-  write_notes();
-  write_notes_on_time();
+  write_notes(found_, status_);
 }
 
 void Summary::add_server(const pb::Directory::Server& listed, const pb::ServerStatus* answer) {
@@ -254,7 +173,7 @@ void Summary::add_group(const pb::Directory::Group& listed) {
     }
     if (replica->refilling()) group.incomplete.push_back(address_of(raw(server)));
     if (replica->stuck()) {
-      stuck_[address_of(raw(server))].push_back(group.id);
+      found_.stuck[address_of(raw(server))].push_back(group.id);
       continue;
     }
     const bool keeps_up = !report.serving() || std::ranges::count(report.in_step(), raw(server));
@@ -265,7 +184,7 @@ void Summary::add_group(const pb::Directory::Group& listed) {
   group.healthy_replicas = healthy.size();
   if (count_machines(healthy) < group_size_) {
     status_.under_replicated.push_back(group.id);
-    if (healthy.size() >= group_size_) on_few_machines_.push_back(group.id);
+    if (healthy.size() >= group_size_) found_.on_few_machines.push_back(group.id);
   }
   find_needed_servers(listed, report, healthy);
   group.has_majority =
@@ -286,15 +205,15 @@ void Summary::add_group(const pb::Directory::Group& listed) {
   find_damaged_copies(listed, group);
   const auto is_halted = [](const auto& each) { return each.second->halted(); };
   if (!group.has_majority && std::ranges::any_of(replicas, is_halted)) {
-    return halted_.push_back(group.id);
+    return found_.halted.push_back(group.id);
   }
-  if (group.needs_salvage()) return damaged_.push_back(group.id);
+  if (group.needs_salvage()) return found_.damaged.push_back(group.id);
   if (group.may_lack_commits) return explain_missing_commits(group.id, report);
   if (const Addresses dead = awaited_former_voters(listed, report);
       !group.has_majority && !dead.empty()) {
-    return awaiting_former_[dead].push_back(group.id);
+    return found_.awaiting_former[dead].push_back(group.id);
   }
-  if (group.is_stalled && group.founded) stalled_.push_back(group.id);
+  if (group.is_stalled && group.founded) found_.stalled.push_back(group.id);
   find_waits(listed, report, group.has_majority);
 }
 
@@ -321,7 +240,7 @@ void Summary::find_needed_servers(const pb::Directory::Group& listed, const pb::
   std::set<PeerId> with_room = healthy;
   for (const uint64_t voter : best.short_of_room()) {
     with_room.erase(PeerId{voter});
-    short_of_room_.insert(address_of(voter));
+    found_.short_of_room.insert(address_of(voter));
   }
   const std::set<PeerId>& counted = with_room.size() < majority ? healthy : with_room;
   for (const auto& [server, replica] : replicas_[id]) {
@@ -371,9 +290,9 @@ void Summary::explain_missing_commits(GroupId id, const pb::ReplicaReport& best)
   }
   std::ranges::sort(forgetful);
   if (best.voters_size() == 1 && std::ranges::count(forgetful, address_of(best.voters(0))) == 0) {
-    return lone_voters_[address_of(best.voters(0))].push_back(id);
+    return found_.lone_voters[address_of(best.voters(0))].push_back(id);
   }
-  forgetful_[forgetful].push_back(id);
+  found_.forgetful[forgetful].push_back(id);
 }
 
 void Summary::find_best_copy(ClusterStatus::Group& group) {
@@ -422,29 +341,29 @@ void Summary::find_waits(const pb::Directory::Group& listed, const pb::ReplicaRe
     std::ranges::sort(down);
     return down;
   };
-  if (!listed.leaving().empty()) changing_.push_back(id);
+  if (!listed.leaving().empty()) found_.changing.push_back(id);
   for (const auto& [server, replica] : replicas_[id]) {
-    if (replica->superseded()) superseded_[address_of(raw(server))].push_back(id);
+    if (replica->superseded()) found_.superseded[address_of(raw(server))].push_back(id);
   }
-  if (!listed.founded()) return unfounded_[those_down(listed.members())].push_back(id);
-  for (const uint64_t member : best.demoted()) demoted_[address_of(member)].push_back(id);
+  if (!listed.founded()) return found_.unfounded[those_down(listed.members())].push_back(id);
+  for (const uint64_t member : best.demoted()) found_.demoted[address_of(member)].push_back(id);
   std::set<uint64_t> awaited_leavers;
   for (const auto& [server, replica] : replicas_[id]) {
     if (replica->superseded()) continue;
     if (!replica->recovering() || std::ranges::count(best.demoted(), raw(server)) != 0) continue;
     const Addresses down = those_down(replica->waiting_for());
-    recovering_[{address_of(raw(server)), down, !down.empty() && replica->refilling()}].push_back(
-        id);
+    found_.recovering[{address_of(raw(server)), down, !down.empty() && replica->refilling()}]
+        .push_back(id);
     for (const uint64_t awaited : replica->waiting_for()) {
       if (std::ranges::count(listed.leaving(), awaited) != 0) awaited_leavers.insert(awaited);
       if (!has_majority && is_up(awaited) && balance::names(listed, PeerId{awaited}) &&
           !replicas_[id].contains(PeerId{awaited})) {
-        unopened_[address_of(awaited)].insert(id);
+        found_.unopened[address_of(awaited)].insert(id);
       }
     }
   }
   if (best.serving()) return;
-  if (has_majority) return electing_.push_back(id);
+  if (has_majority) return found_.electing.push_back(id);
   if (const Addresses voters = those_down(best.voters());
       best.voters_size() == 2 && voters.size() == 1) {
     const auto has_every_commit = [&](const auto& each) {
@@ -453,11 +372,13 @@ void Summary::find_waits(const pb::Directory::Group& listed, const pb::ReplicaRe
              its.last_term() == best.last_term() && its.last_index() == best.last_index();
     };
     const bool is_spare = std::ranges::any_of(replicas_[id], has_every_commit);
-    return (is_spare ? one_of_two_down_ : last_voter_down_)[voters.front()].push_back(id);
+    return (is_spare ? found_.one_of_two_down : found_.last_voter_down)[voters.front()].push_back(
+        id);
   }
   const Addresses members = those_down(listed.members());
   const Addresses leavers = those_down(awaited_leavers);
-  (members.empty() && !leavers.empty() ? held_up_[leavers] : leaderless_[members]).push_back(id);
+  (members.empty() && !leavers.empty() ? found_.held_up[leavers] : found_.leaderless[members])
+      .push_back(id);
 }
 
 void Summary::find_lack_of_room(pb::Directory directory,
@@ -469,215 +390,15 @@ void Summary::find_lack_of_room(pb::Directory directory,
       directory, balance::Settings().groups_per_server,
       [&](PeerId server) { return is_up(raw(server)); }, capacities);
   for (const PeerId server : layout.emptiest_first()) {
-    if (layout.is_overfull(server)) overfull_.push_back(address_of(raw(server)));
+    if (layout.is_overfull(server)) found_.overfull.push_back(address_of(raw(server)));
   }
   for (const pb::Directory::Group& group : directory.groups()) {
     for (const PeerId member : balance::members_of(group)) {
       const bool is_wanted = is_up(raw(member)) && !layout.is_draining(member);
       if (is_wanted || !layout.lacks_room_for(group, member)) continue;
-      irreplaceable_.insert(address_of(raw(member)));
+      found_.irreplaceable.insert(address_of(raw(member)));
     }
   }
-}
-
-void Summary::write_notes() {
-  const auto note = [&](std::string_view format, const auto&... words) {
-    status_.notes.push_back(fmt::format(fmt::runtime(format), words...));
-  };
-  if (!halted_.empty()) {
-    note(
-        "No reads or writes in {}: two rescues have carried on from different copies, and neither "
-        "knew of the other. The servers keep both, and cannot tell which is wanted. `roamtree "
-        "rescue` carries on from the servers that are up, so first start those that have the data "
-        "that you want.",
-        groups_in_words(halted_));
-  }
-  if (const std::string sides = status_.describe_sides(); !sides.empty()) note("{}", sides);
-  for (const auto& [down, groups] : unfounded_) {
-    note(down.empty() ? "Still starting: {}."
-                      : "A new group needs all its members, so {} must wait for {}.",
-         groups_in_words(groups), in_words(down));
-  }
-  for (const auto& [server, groups] : unopened_) {
-    note(
-        "{} has not opened its replica in {}, and the other members wait for it. If this lasts, "
-        "check its disk.",
-        server, groups_in_words({groups.begin(), groups.end()}));
-  }
-  if (!electing_.empty()) {
-    note(
-        "No leader at the moment in {}. A majority is up, so an election should end within "
-        "seconds; "
-        "if it does not, check the network between the members.",
-        groups_in_words(electing_));
-  }
-  for (const auto& [down, groups] : leaderless_) {
-    note(down.empty()
-             ? "No leader, so no reads or writes, in {}. The members are up; unless one is "
-               "still catching up, check the network between them."
-             : "No leader, so no reads or writes, in {}, for want of {}. Start what is down, which "
-               "loses nothing. Only if it is gone for good, see `roamtree rescue --help`.",
-         groups_in_words(groups), in_words(down));
-  }
-  if (!stalled_.empty()) {
-    note(
-        "There has been no leader for over {} s in {}, though all members are up. If no other note "
-        "helps, and no copy is being made, run `roamtree rescue`, which says what it would do "
-        "before it changes anything.",
-        kLongestRecovery / 1s, groups_in_words(stalled_));
-  }
-  if (!damaged_.empty()) {
-    note(
-        "No reads or writes in {}: the latest writes there are on no sound replica that is up. "
-        "Start any member that is down. If that does not help, run `roamtree rescue`, which says "
-        "what the damaged copies can give back before it changes anything.",
-        groups_in_words(damaged_));
-  }
-  for (const auto& [servers, groups] : forgetful_) {
-    note(
-        "No reads or writes in {}: the copies on {} are empty, damaged or old, and acknowledged "
-        "writes may have been on no other. If a server has started without its volume, or on an "
-        "old "
-        "one, start it with the right one, which loses nothing. Otherwise run `roamtree rescue`, "
-        "which says what it would do before it changes anything.",
-        groups_in_words(groups), in_words(servers));
-  }
-  for (const auto& [dead, groups] : awaiting_former_) {
-    note(
-        "No reads or writes in {}: every member's copy is empty, or from before {} was replaced, "
-        "so "
-        "acknowledged writes may be on none. Do not vouch for those disks. If a server has started "
-        "without its volume, or on an old one, start it with the right one, which loses nothing. "
-        "Otherwise run `roamtree rescue --lost {}`, which says what it would do before it changes "
-        "anything.",
-        groups_in_words(groups), in_words(dead), fmt::format("{}", fmt::join(dead, ",")));
-  }
-  for (const auto& [server, groups] : lone_voters_) {
-    note(
-        "No reads or writes in {0}: {1} has restarted with a disk from when it was the only voter, "
-        "and nobody can tell whether that is an old copy. Start any other member that is down. If "
-        "you are sure that the disk is the one it last ran with, restart {1} with --trust-disk; "
-        "otherwise run `roamtree rescue`.",
-        groups_in_words(groups), server);
-  }
-  for (const auto& [down, groups] : held_up_) {
-    note(
-        "No leader, so no reads or writes, in {}. The members are up, but wait for {}, which was "
-        "leaving and may have writes that they lack.",
-        groups_in_words(groups), in_words(down));
-  }
-  for (const auto& [down, groups] : one_of_two_down_) {
-    note(
-        "No leader, so no reads or writes, in {0}, for want of {1}, one of only two voters there. "
-        "If it is gone for good, start a server with an empty disk at its address, which loses "
-        "nothing if the other voter's disk is the one it last ran with; or see `roamtree rescue "
-        "--help`.",
-        groups_in_words(groups), down);
-  }
-  for (const auto& [down, groups] : last_voter_down_) {
-    note(
-        "No leader, so no reads or writes, in {0}, for want of {1}. The other voter's copy there "
-        "is "
-        "not known to be whole, so {1} may have the only copy of acknowledged writes. Start it "
-        "with "
-        "its disk. Only if that is gone for good, see `roamtree rescue --help`.",
-        groups_in_words(groups), down);
-  }
-  for (const auto& [server, groups] : stuck_) {
-    note(
-        "{} has been waiting for seconds, most likely for its disk, so it does not count in {}. "
-        "Check its machine, and stop no other member.",
-        server, groups_in_words(groups));
-  }
-  if (!short_of_room_.empty()) {
-    note(
-        "There is too little room on the disk of {}. Make room there before you stop another "
-        "server.",
-        in_words({short_of_room_.begin(), short_of_room_.end()}));
-  }
-  if (!on_few_machines_.empty()) {
-    note(
-        "Two members share a machine in {}, so writes may be lost with it. Unless one is being "
-        "moved, add a server on another machine.",
-        groups_in_words(on_few_machines_));
-  }
-  for (const auto& [server, groups] : demoted_) {
-    note("{} was silent, and has no vote in {} until it has caught up.", server,
-         groups_in_words(groups));
-  }
-  for (const auto& [server, groups] : superseded_) {
-    note(
-        "Another process has run at {0}, and may have writes in {1} that the one there now lacks. "
-        "If two machines have that address, give it to the one that served last, and stop the "
-        "other. If that one is gone for good and this does not end by itself, restart {0}.",
-        server, groups_in_words(groups));
-  }
-  for (const auto& [wait, groups] : recovering_) note("{}", in_words(wait, groups));
-  if (std::ranges::any_of(status_.groups, &ClusterStatus::Group::frozen)) {
-    note("A rescue is not finished. Unless `roamtree rescue` is still running, run it again.");
-  }
-  if (std::ranges::any_of(status_.groups, &ClusterStatus::Group::went_back)) {
-    note(
-        "Some disks are older than others, so groups may disagree about who holds which keys. "
-        "Unless you have later copies of them, run `roamtree rescue`.");
-  }
-  if (const Addresses awaited = awaited_for_upgrade(); !awaited.empty()) {
-    note("The cluster stays at feature level {} until {} can offer a higher one.",
-         status_.feature_level, in_words(awaited));
-  }
-  if (!irreplaceable_.empty()) {
-    note(
-        "The replicas on {} cannot all be replaced: each server that could take them holds three "
-        "times its share, or all that its --memory-mib allows. Start what is down, or add servers "
-        "to the same zone.",
-        in_words({irreplaceable_.begin(), irreplaceable_.end()}));
-  }
-  if (!overfull_.empty()) {
-    note(
-        "There are too many replicas on {}: over three times a server's share, or more than its "
-        "--memory-mib allows. Add servers to the same zone.",
-        in_words(overfull_));
-  }
-  if (!changing_.empty()) note("A replica is being moved in {}.", groups_in_words(changing_));
-  if (!status_.groups.empty() && status_.groups.front().leader.empty()) {
-    note("Repairs, drains and balancing wait until group 0 has a leader.");
-  }
-}
-
-// The servers that hold the cluster's feature level back. Empty unless some other server offers a
-// higher level.
-Addresses Summary::awaited_for_upgrade() const {
-  Addresses awaited;
-  for (const ClusterStatus::Server& server : status_.servers) {
-    if (server.feature_level <= status_.feature_level) awaited.push_back(server.address);
-  }
-  return awaited.size() < status_.servers.size() ? awaited : Addresses{};
-}
-
-void Summary::write_notes_on_time() {
-  for (const ClusterStatus::Server& server : status_.servers) {
-    if (server.ignored_clock_jump == 0s) continue;
-    const bool is_ahead = server.ignored_clock_jump > 0s;
-    status_.notes.push_back(fmt::format(
-        "The wall clock of {} is {} s {} the time that its groups go by. If the clock is wrong, "
-        "correct it. If it is right, run `roamtree reset-time`.",
-        server.address,
-        std::chrono::abs(std::chrono::round<std::chrono::seconds>(server.ignored_clock_jump))
-            .count(),
-        is_ahead ? "ahead of" : "behind"));
-  }
-  std::vector<GroupId> ahead;
-  std::chrono::milliseconds furthest{};
-  for (const ClusterStatus::Group& group : status_.groups) {
-    if (group.time_ahead != 0s) ahead.push_back(group.id);
-    furthest = std::max(furthest, group.time_ahead);
-  }
-  if (ahead.empty()) return;
-  status_.notes.push_back(fmt::format(
-      "The time is up to {} s ahead of the servers' clocks in {}, so `expires_at` there is too "
-      "late, and loads and request IDs may be refused. Once all clocks are right, run `roamtree "
-      "reset-time`.",
-      furthest / 1s, groups_in_words(ahead)));
 }
 
 std::string Summary::address_of(uint64_t server) const {
@@ -696,26 +417,6 @@ bool Summary::is_up(uint64_t server) const {
 ClusterStatus summarise(const pb::Directory& directory,
                         const std::map<PeerId, pb::ServerStatus>& answers) {
   return Summary(directory, answers).take();
-}
-
-void ClusterStatus::compare_clocks(WallTime own) {
-  constexpr std::chrono::milliseconds kMostFuture{kMostFutureMs};
-  std::chrono::milliseconds furthest{};
-  for (const Group& group : groups) {
-    if (!group.time || group.id == kTopGroup || group.branches == 0) continue;
-    const std::chrono::milliseconds ahead = *group.time - own;
-    if (ahead < group.retention && -ahead <= kMostFuture) continue;
-    refusing_own_date.push_back(group.id);
-    if (std::chrono::abs(ahead) > std::chrono::abs(furthest)) furthest = ahead;
-  }
-  if (refusing_own_date.empty()) return;
-  notes.push_back(fmt::format(
-      "The time in {} is up to {} s {} this machine's clock, so a request ID that is dated here is "
-      "refused there. Either most of the servers' clocks are or were wrong, or this machine's is. "
-      "Correct whichever is wrong; if it was the servers', then run `roamtree reset-time`.",
-      groups_in_words(refusing_own_date),
-      std::chrono::round<std::chrono::seconds>(std::chrono::abs(furthest)).count(),
-      furthest > 0s ? "ahead of" : "behind"));
 }
 
 }  // namespace roamtree::admin
