@@ -53,11 +53,14 @@ groups:
 
       # A repair begins by itself after 30 s, if there is a machine to put the replica on.
       - alert: RoamtreeUnderReplicated
-        expr: count by (job) (roamtree_group_replicas_in_step < 3 and roamtree_group_serving == 1)
+        expr: |
+          count by (job) (
+            roamtree_group_replicas_in_step < ignoring (group) group_left roamtree_replicas_per_group
+            and roamtree_group_serving == 1)
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "Groups that one more failure would stop: {{ $value }}."
+          summary: "Groups that have too few healthy replicas: {{ $value }}."
 
       # Of the group, since a new replica's term jumps as it catches up.
       - alert: RoamtreeLeadersFlapping

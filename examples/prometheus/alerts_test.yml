@@ -70,6 +70,10 @@ tests:
       - {series: 'roamtree_draining{instance="drained"}', values: 1x20}
       - {series: 'roamtree_group_serving{group="1", instance="leader"}', values: 1x20}
       - {series: 'roamtree_group_replicas_in_step{group="1", instance="leader"}', values: 2x20}
+      - {series: 'roamtree_replicas_per_group{instance="leader"}', values: 3x20}
+      - {series: 'roamtree_group_serving{group="3", instance="of five"}', values: 1x20}
+      - {series: 'roamtree_group_replicas_in_step{group="3", instance="of five"}', values: 4x20}
+      - {series: 'roamtree_replicas_per_group{instance="of five"}', values: 5x20}
       - {series: 'roamtree_group_serving{group="1", instance="follower"}', values: 0x20}
       - {series: 'roamtree_group_replicas_in_step{group="1", instance="follower"}', values: 0x20}
       - {series: 'roamtree_group_term{group="1", instance="leader"}', values: 500x20}
@@ -81,7 +85,7 @@ tests:
         eval_time: 20m
         exp_alerts:
           - exp_labels: {severity: ticket}
-            exp_annotations: {summary: "Groups that one more failure would stop: 1."}
+            exp_annotations: {summary: "Groups that have too few healthy replicas: 2."}
       - alertname: RoamtreeServerDown
         eval_time: 20m
         exp_alerts:

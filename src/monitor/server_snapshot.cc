@@ -26,6 +26,7 @@ ServerSnapshot ServerSnapshot::of(server::Server& server, PeerId self) {
                           .log_bytes = host.log().size_bytes(),
                           .unsynced_bytes = host.log().backlog_bytes(),
                           .quarantined = host.quarantined().copies().size()};
+  snapshot.replicas_per_group = balance::replicas_per_group(directory);
   for (const auto& [name, value] : server.counters()) snapshot.counters[name] = value;
   for (const auto& [name, value] : server.gauges()) snapshot.gauges[name] = value;
   if (const pb::Directory::Server* listed = balance::find_server(directory, self)) {

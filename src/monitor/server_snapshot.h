@@ -43,6 +43,7 @@ struct ServerSnapshot {
   bool is_listed = false;
   bool stopping = false;
   bool draining = false;
+  int replicas_per_group = 0;
   float price = 1;
   size_t cluster_servers = 0;
   size_t clean_bytes = 0;
