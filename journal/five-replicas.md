@@ -44,6 +44,17 @@ The other rules that mention two needed no change. One excused referral and one 
 - **The check after a cold start** did without one member of another group, and `status` took two damaged copies for a lost group. Both go by the fewest copies now.
 - Witnesses, spares, the confirmation of reads, a clean stop and the test for room on disks already counted quorums. A relay that is a follower can no longer confirm a read alone, so while packets are dear the home does.
 
+## What it costs
+
+`onsale` on 15 servers and 17 clients of one quiet machine with 32 cores, with two million keys and a limit of 50 ms. One build, and one search for each.
+
+| Replicas | Capacity | Servers' CPU for a call there | p50 of lookups and writes at 600,000 a second |
+|---|---|---|---|
+| 3 | 1.87M a second | 7.7 µs | 1.9 and 3.2 ms |
+| 5 | 1.70M, or 91% | 8.6 µs | 1.8 and 3.1 ms |
+
+Only a tenth of those calls are logged, and two of the four followers get their entries in batches. A fleet, where packets are dear and relays confirm reads, was not measured and will lose more.
+
 ## Evidence
 
 The model now has six servers. A second disk may go back unnoticed once all sound voters know of a membership in which two are no quorum. Followers are alike, so most scopes name the two whose disks may be lost, each to any age.

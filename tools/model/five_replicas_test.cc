@@ -27,6 +27,21 @@ A sends its log to B
 A sends its log to D
 )";
 
+constexpr std::string_view kATwinHasBeenReplaced = R"(
+B is replaced while it runs on (term 1, 1 entries)
+B is answered by A
+B is answered by C
+B is answered by D
+B is answered by E
+B is answered by A
+B is answered by C
+B is answered by D
+B is answered by E
+A appends a write
+A sends its log to B
+A sends its log to C
+)";
+
 // D and E have heard nothing of it, and C and F have forgotten it.
 constexpr std::string_view kASixthHasHadItsVote = R"(
 A begins to promote F
@@ -133,6 +148,32 @@ TEST(DISABLED_LargerFive, ATokenAndTwoDisks) {
        .budget = {.writes = 1, .kills = 1, .lost_disks = 2},
        .tokens = true,
        .opening = "A appends a write\nA sends its log to B\nA sends its log to C\nD is killed"});
+}
+
+// A member in transit counts as a fifth vote, so two empty disks do not stop these groups.
+TEST(DISABLED_LargerFive, TwoEmptyDisksDuringTwoDemotions) {
+  expect_safe({.voters = kFive,
+               .fragile = A | B,
+               .budget = {.changes = 2, .evident_losses = 2},
+               .opening = "A begins to demote E\nA sends its log to B\nA sends its log to C"});
+}
+
+TEST(DISABLED_LargerFive, TwoEmptyDisksAfterAPromotionWasAbandoned) {
+  expect_safe({.voters = A | B | C | D,
+               .demoted = E,
+               .fragile = B | C,
+               .budget = {.campaigns = 1, .changes = 2, .evident_losses = 2},
+               .opening = "A begins to promote E\nB stands for election\nB gets the vote of C\n"
+                          "B gets the vote of D\nB becomes leader\nB sends its log to C"});
+}
+
+TEST(DISABLED_LargerFive, ATwinThatRestartsAndAnotherDisk) {
+  expect_safe({.voters = kFive,
+               .fragile = A | B,
+               .budget = {.writes = 1, .kills = 1, .lost_disks = 2, .twins = 1},
+               .claims = true,
+               .tokens = true,
+               .opening = kATwinHasBeenReplaced});
 }
 
 TEST(DISABLED_LargerFive, TwoDisksFromWhenThereWereThree) {
