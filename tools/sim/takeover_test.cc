@@ -11,8 +11,10 @@ class Takeover : public testing::Test {
  protected:
   static constexpr size_t kClients = 6;
 
-  static ClusterSettings settings() {
-    ClusterSettings settings{.servers = 9, .zones = 3};
+  explicit Takeover(int replicas = 3) : cluster(settings(replicas)) {}
+
+  static ClusterSettings settings(int replicas) {
+    ClusterSettings settings{.servers = 9, .replicas = replicas, .zones = 3};
     settings.server.home.comfortable_load = 1;
     return settings;
   }
@@ -82,7 +84,7 @@ class Takeover : public testing::Test {
     return others;
   }
 
-  Cluster cluster{settings()};
+  Cluster cluster;
   GroupId group{};
 
  private:
@@ -96,6 +98,20 @@ TEST_F(Takeover, ReplacesAPausedHomeAndGivesItsGroupsBack) {
   EXPECT_NE(&home(), &first);
   EXPECT_LT(sell_for(3s) / 1.0ms, 35);
   EXPECT_EQ(&home(), &first);
+}
+
+class TakeoverAmongFive : public Takeover {
+ protected:
+  TakeoverAmongFive() : Takeover(5) {}
+};
+
+TEST_F(TakeoverAmongFive, ReplacesAPausedHomeAsSoon) {
+  for (int pause = 0; pause < 3; pause++) {
+    SimulatedServer& paused = home();
+    EXPECT_LT(sell_through_a_pause(paused, 150ms), 60);
+    EXPECT_NE(&home(), &paused);
+    sell_for(1s);
+  }
 }
 
 TEST_F(Takeover, ReplacesTheHomesOfAZoneThatLosesItsPower) {

@@ -11,6 +11,7 @@ int main(int argc, char** argv) {
   using roamtree::Bug;
   const std::map<std::string_view, Bug> bugs = {
       {"none", Bug::kNone},
+      {"believe-one-witness", Bug::kBelieveOneWitness},
       {"count-ttl-from-group-time", Bug::kCountTtlFromGroupTime},
       {"ignore-witness-clock", Bug::kIgnoreWitnessClock}};
   testing::InitGoogleTest(&argc, argv);
