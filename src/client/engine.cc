@@ -5,13 +5,6 @@
 #include "base/bound.h"
 #include "base/probes.h"
 
-#include "net/capacity_trial.h"
-
-namespace roamtree::net {
-extern double to_homes_ms;
-Instant in_phase(Instant, Duration, PeerId, double);
-}
-
 namespace roamtree::client {
 namespace {
 
@@ -79,11 +72,7 @@ Engine::Departure Engine::next_departure() {
   const PeerId relay = walker_.relays().usual();
   const Instant sent_at = transport_.last_sent_to(relay);
   const Duration gap = transport_.gap_to(relay);
-  if (net::to_homes_ms > 0 && directory_.gap() > 0ns) {
-    const Instant due = net::in_phase(sent_at, directory_.gap(), relay, 0);
-    return {due, due};
-  }
-  return {sent_at + gap * 3 / 4, sent_at + ((net::capacity_trial & 8) && pending_calls_.size() > 0 ? gap * 3 / 2 : gap)};
+  return {sent_at + gap * 3 / 4, sent_at + gap};
 }
 
 void Engine::receive(LinkId from, std::string_view bytes) {
