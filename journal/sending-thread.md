@@ -1,0 +1,38 @@
+# A second thread that sends
+
+**Decision.** While a server's loop would be over 60% busy, [another thread](../src/net/sender.h) encrypts and writes its packets. It is woken once in a turn.
+Four relays at 400,000 operations a second each then had a p99 of 46 ms, and 1,188 without it.
+It takes only an eighth off the loop, and adds a seventh to a fifth to the process's CPU, so it is not used sooner.
+A process that is confined to one core never uses it. If the thread gets no core, the loop takes the work back.
+Receiving stays on the loop.
+
+## The problem
+
+On a fleet the relays run out first, although most cores are idle. In a dense relay's profile, `send` had 13%, and OpenSSL about 16% for both directions.
+The fleet's relays were also busy for 0.90 of the time with only 0.68 of CPU, on machines that lost little to their hosts. So a loop waits for its core, probably behind the tunnel that its own `send` has woken.
+
+## The design
+
+- The loop frames a packet as before, and leaves the bytes in the link's [outlet](../src/net/outlet.h). It does so only if nothing else waits there, so order needs no further rule, and a link with a backlog is written by the loop.
+- OpenSSL's session serves both directions, so it has a lock. That is never held across a system call, since that is where the thread is likeliest to lose its core.
+- The loop never waits for a write, except to close its link. After 1.5 ms it writes whatever the thread has not begun. If that is usual, it does without the thread for a second.
+- The thread may run on any of the loop's cores but the one that the loop is on. This was added by argument, from the fleet's figures above, and not measured alone.
+
+## Figures
+
+A quiet machine of 32 cores: 24 servers on 20 of them, 4 relays, 8 leaders, 80 clients, TLS, a round trip of 2 ms and a gap of 5. Single runs of 6 s.
+
+| For each relay | Thread | Its loop, % of a core | Its process | Its packets a second | p50, lookup / write | p99 |
+|---|---|---|---|---|---|---|
+| 200,000 | No | 61 | 63 | 4,900 | 20.9 / 23.2 | 30 / 34 |
+| | At every server | 53 | 75 | 5,000 | 21.2 / 23.9 | 30 / 34 |
+| 400,000 | No | 97 | 99 | 3,200 | 58 / 59 | 1,188 / 719 |
+| | From 50% busy | 87 | 112 | 4,500 | 30 / 32 | 46 / 48 |
+| 550,000 | No; 363,000 served | | | | Overloaded | |
+| | Yes; 390,000 served | | | | Overloaded | |
+
+We had expected a quarter off the loop. It still copies each packet for the injected delay, and its buffers now pass between cores.
+
+## What was not built
+
+**Reading ahead on the same thread.** `recv` and decrypting are about an eighth of a dense relay. But a turn reads in three stages, and the thread would have to be woken for each, while the loop could be reading by itself.
