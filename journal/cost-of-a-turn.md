@@ -27,7 +27,7 @@ A packet leaves in the first turn after its gap, so a fleet's relays send every 
 
 ## Keeping the gaps in phase
 
-Processes on one machine share a clock. So a trial build gave each relay a timetable: its clients send, it sends to all homes just after their packets have come, and it answers at a set time after that.
+Processes on one machine share a clock. So a trial build (0bd9615) gave each relay a timetable: its clients send, it sends to all homes just after their packets have come, and it answers at a set time after that.
 Real machines would have to find those times. Single runs of 3 s, with 4 relays at 100,000 a second each, which kept them 40% busy:
 
 | | Lookup p50 | Write p50 | Segments a second |
@@ -40,7 +40,7 @@ Half a gap is 2.5 ms, so we had hoped for 4. But in phase, a call waits for all 
 
 ## Links that take turns
 
-In another trial, a link that had heard nothing since its last packet waited half a gap longer. A client then wakes once in a gap, and a slow machine is sent fewer packets.
+In another trial (f113fa4), a link that had heard nothing since its last packet waited half a gap longer. A client then wakes once in a gap, and a slow machine is sent fewer packets.
 In two pairs of runs with 10 relays, it saved 6% of the segments and 13% of the clients' CPU. It added 0.3 ms to a lookup's median, and 1 to 4 to its p99.
 
 ## Small changes
