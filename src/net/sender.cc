@@ -13,7 +13,7 @@ namespace {
 constexpr Duration kJudgementInterval = 50ms;
 // Longer than a slow machine needs to wake a thread and write a turn's packets.
 constexpr Duration kTimeForBatch = 1500us;
-// How long the thread is left alone after it has been late with most of its batches.
+// How long the thread is left alone after the loop has had to make most of its writes.
 constexpr Duration kRest = 1s;
 
 }  // namespace
@@ -43,9 +43,7 @@ void Sender::judge(Instant now, Duration loop_busy) {
   const Duration busy = loop_busy + busy_.load(std::memory_order_relaxed);
   const double share = 1.0 * (busy - std::exchange(busy_at_judgement_, busy)) /
                        (now - std::exchange(judged_at_, now));
-  if (2 * std::exchange(late_batches_, 0) > std::exchange(batches_, 0) + 1) {
-    rests_until_ = now + kRest;
-  }
+  if (2 * std::exchange(taken_back_, 0) > std::exchange(given_, 0)) rests_until_ = now + kRest;
   is_used_ = share >= least_share_ && now >= rests_until_ &&
              sched_getaffinity(0, sizeof cores_, &cores_) == 0 && CPU_COUNT(&cores_) > 1;
 }
@@ -63,7 +61,7 @@ void Sender::keep_off_this_core() {
 void Sender::start(Instant now) {
   if (added_.empty()) return;
   writes_ += added_.size();
-  batches_++;
+  given_ += added_.size();
   {
     const std::scoped_lock lock(mutex_);
     if (queue_.empty()) due_at_ = now + kTimeForBatch;
@@ -77,8 +75,7 @@ void Sender::start(Instant now) {
 void Sender::take_back() {
   due_at_ = kNever;
   std::unique_lock lock(mutex_);
-  if (!queue_.empty()) late_batches_++;
-  write_queue(lock);
+  taken_back_ += write_queue(lock);
 }
 
 void Sender::run() {
@@ -93,14 +90,16 @@ void Sender::run() {
   }
 }
 
-void Sender::write_queue(std::unique_lock<std::mutex>& lock) {
-  while (!queue_.empty()) {
+size_t Sender::write_queue(std::unique_lock<std::mutex>& lock) {
+  size_t count = 0;
+  for (; !queue_.empty(); count++) {
     const std::shared_ptr<Outlet> outlet = std::move(queue_.front());
     queue_.pop_front();
     lock.unlock();
     outlet->finish();
     lock.lock();
   }
+  return count;
 }
 
 }  // namespace roamtree::net

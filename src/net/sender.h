@@ -49,8 +49,8 @@ class Sender {
 
  private:
   void run();
-  // Needs `lock`, and gives it up meanwhile.
-  void write_queue(std::unique_lock<std::mutex>& lock);
+  // Needs `lock`, and gives it up meanwhile. Returns how many outlets it wrote.
+  size_t write_queue(std::unique_lock<std::mutex>& lock);
   void judge(Instant now, Duration loop_busy);
   void keep_off_this_core();
 
@@ -65,11 +65,11 @@ class Sender {
   // When the thread should have emptied the queue; or kNever.
   Instant due_at_ = kNever;
 
-  // Since the last judgement: the batches, and those of them that the thread did not finish.
+  // Since the last judgement: the writes that the thread was given, and those taken back.
   Instant judged_at_;
   Duration busy_at_judgement_{};
-  int batches_ = 0;
-  int late_batches_ = 0;
+  size_t given_ = 0;
+  size_t taken_back_ = 0;
   Instant rests_until_{};
 
   std::atomic<Duration> busy_{};
