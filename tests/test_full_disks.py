@@ -34,6 +34,40 @@ def test_writes_are_refused_before_the_disks_are_full(mount_small_disk, new_flee
     fleet.assert_none_has_ended(fleet.servers)
 
 
+def test_deleted_keys_give_their_disk_back_to_a_full_cluster(mount_small_disk, new_fleet):
+    fleet = new_fleet(4, {"--repair-after": 2, "--memory-mib": 192}, prepare=lambda fleet: [
+        mount_small_disk(server.disk, mib=400) for server in fleet.servers])
+    for end in itertools.count(1000, 1000):
+        load = fleet("load", "-", "--timeout", 4, stdin=rows(range(end - 1000, end)), expect=None)
+        if load.returncode != DONE and "disks" in load.stderr:
+            break
+    for first in range(0, end, 1000):
+        fleet("delete-range", "--from", f"key{first + 50:07}", "--to", f"key{first + 1000:07}", *PATIENTLY)
+
+    def files_are_small(status):
+        stored = sum(file.stat().st_blocks * 512 for file in fleet.directory.glob("*/nodes/*.lmdb"))
+        return stored < 2 * sum(server["bytes"] for server in status["servers"])
+
+    fleet.await_status(files_are_small)
+    lost = fleet.servers[3]
+    lost.kill()
+    fleet.await_status(lambda status: status["healthy"] and all(
+        lost.address not in group["members"] for group in status["groups"]))
+    fleet("verify", *PATIENTLY)
+
+
+def test_data_goes_to_the_larger_disks(mount_small_disk, new_fleet):
+    flags = [{"--zone": f"z{number % 3}", "--memory-mib": 192} for number in range(6)]
+    fleet = new_fleet(flags, prepare=lambda fleet: [
+        mount_small_disk(server.disk, mib=1200 if number % 2 else 300)
+        for number, server in enumerate(fleet.servers)])
+    for first in range(0, 120_000, 2000):
+        chunk = rows(range(first, first + 2000))
+        wait_until(lambda: fleet("load", "-", "--timeout", 4, stdin=chunk, expect=None).returncode == DONE)
+    fleet.await_health()
+    fleet("verify", *PATIENTLY)
+
+
 def test_a_server_with_a_full_disk_can_be_drained(mount_small_disk, new_fleet):
     fleet = new_fleet(4, prepare=lambda fleet: mount_small_disk(fleet.servers[0].disk))
     full = fleet.servers[0]

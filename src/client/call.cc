@@ -270,7 +270,7 @@ class LoadCall final : public BulkWriteCall {
   void finish(Outcome outcome, std::string message) override {
     if (outcome == Outcome::kRefused && stored_ > 0) {
       outcome = Outcome::kUnknown;
-      message = "The cluster stopped answering with some of the rows stored; load them again.";
+      message.insert(0, "Only some of the rows are stored, so load them again. ");
     }
     if (if_absent_) result_.value = std::to_string(kept_keys_);
     ResultCall::finish(outcome, std::move(message));

@@ -9,8 +9,6 @@ namespace {
 
 // The fastest load writes some 20 MB in this time.
 constexpr Duration kMeasureInterval = 50ms;
-// Each checkpoint needs new pages before it frees the old ones.
-constexpr uint64_t kLeastUnusedBytes = 4 << 20;
 // Enough for 2,000 small batches.
 constexpr uint64_t kLogBytesKeptForReads = 8 << 20;
 // A voter's word outlasts a few lost messages.
@@ -44,11 +42,6 @@ bool DiskRoom::is_full() const {
 bool DiskRoom::lets_rewrite(uint64_t bytes) const {
   constexpr uint64_t kShareDivisor = 8;
   return bytes <= (space_.free_bytes + log_room_bytes_) / kShareDivisor;
-}
-
-bool DiskRoom::lets_grow(uint64_t unused_bytes) const {
-  return !is_short_ ||
-         (unused_bytes > kLeastUnusedBytes && space_.free_bytes > space_.reserve_bytes() / 4);
 }
 
 bool DiskRoom::fits_copy(uint64_t bytes, bool may_use_reserve) const {

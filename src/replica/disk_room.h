@@ -8,7 +8,8 @@
 //    beside the store that it replaces. A replica that the server has already may use half the
 //    reserve to catch up, and so may one without which its group cannot commit.
 //  - Once it is down to the reserve, it is *short* of room. It then checkpoints much sooner, so
-//    that the log and the stores reuse their space, and tells the other voters of its groups.
+//    that the log and the stores reuse their space, takes back all that its stores do not use,
+//    and tells the other voters of its groups.
 //  - A leader refuses to let its group grow while every majority includes a voter that lacks room.
 //    One such voter among three stops nothing, and is left to fill up and be replaced.
 //
@@ -61,8 +62,6 @@ class DiskRoom {
   }
   // Whether the log can easily spare this much.
   bool lets_rewrite(uint64_t bytes) const;
-  // Whether a store may take more data, if it has `unused_bytes` beyond what it is sure to need.
-  bool lets_grow(uint64_t unused_bytes) const;
 
   bool fits_copy(uint64_t bytes, bool may_use_reserve) const;
   bool is_taking_a_copy(Instant now) const;

@@ -36,7 +36,6 @@ class ManualStore final : public store::NodeStore {
   }
   std::unique_ptr<store::CopyWriter> write_copy() override { return nullptr; }
   std::unique_ptr<store::Spool> make_spool() override { return nullptr; }
-  uint64_t unused_bytes() override { return 0; }
 
   void answer_oldest() {
     answers.front()();

@@ -201,9 +201,6 @@ void Replica::flush(Instant now) {
 }
 
 void Replica::announce_lack_of_room(Instant now) {
-  const uint64_t unused = store_->unused_bytes();
-  const uint64_t spare = unused - std::min<uint64_t>(unused, pager_.dirty_bytes());
-  if (!context_.room.is_full() && !checkpoint_lacks_room_ && context_.room.lets_grow(spare)) return;
   // With many more dirty nodes nothing would be applied, and reads would wait.
   const bool is_full =
       context_.room.is_full() || (checkpoint_lacks_room_ && !has_room_for_background_changes());

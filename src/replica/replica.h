@@ -188,6 +188,7 @@ class Replica {
   // Checks about `bytes` more of the store. Damage is reported in `error`, and `done` is then never
   // called.
   void scrub(size_t bytes, store::Done<store::ScrubStep> done);
+  void release_unused_room() { store_->release_unused(context_.room.is_short()); }
 
   // ---- For the CheckpointScheduler, after `flush` ----
 

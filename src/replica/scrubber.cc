@@ -7,6 +7,11 @@
 namespace roamtree::replica {
 
 Instant Scrubber::run(std::span<Replica* const> replicas, Instant now) {
+  // A server with replicas has far more turns than this needs.
+  if (now >= release_at_) {
+    release_at_ = now + store::NodeStore::kReleaseInterval;
+    for (Replica* replica : replicas) replica->release_unused_room();
+  }
   if (outcome_) end_step(*std::exchange(current_, {}), *std::exchange(outcome_, {}), now);
   if (current_ != nullptr) return kNever;
   if (now < next_step_at_) return next_step_at_;

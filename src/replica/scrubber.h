@@ -3,6 +3,8 @@
 //
 // The shared log is not scrubbed. All that is needed of it is also in memory, so records that have
 // stayed in place for a whole pass are written again instead, which repairs any damage to them.
+//
+// It also has each store give the room of deleted data back to the file system.
 #pragma once
 
 #include <map>
@@ -44,6 +46,7 @@ class Scrubber {
   Replica* current_ = nullptr;
   std::optional<store::ScrubStep> outcome_;
   Instant next_step_at_{};
+  Instant release_at_{};
   uint64_t bytes_read_ = 0;
 };
 

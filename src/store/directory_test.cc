@@ -1,5 +1,6 @@
 #include "store/directory.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
@@ -9,6 +10,7 @@
 #include <csignal>
 
 #include "store/bytes.h"
+#include "store/file.h"
 #include "store/log.h"
 #include "store/test_disks.h"
 
@@ -232,16 +234,29 @@ TEST(Directory, ACopyThatRunsOutOfRoomIsOnlyAbandoned) {
   EXPECT_TRUE(rig.checkpoint(*target, all_nodes(1, 1)).ok());
 }
 
-TEST(Directory, AStoreKnowsTheRoomThatDeletesLeaveInIt) {
+TEST(Directory, AStoreGivesTheRoomOfDeletedNodesBack) {
   RealTestDisk rig;
   std::unique_ptr<NodeStore> store;
   rig.open(store);
-  rig.checkpoint(*store, all_nodes(500, 1));
-  EXPECT_LT(store->unused_bytes(), 20 * tree::kPageBytes);
-  Changes deletes;
-  for (uint64_t id = 1; id <= 400; ++id) deletes.freed.push_back(NodeId{id});
+  rig.checkpoint(*store, all_nodes(5000, 1));
+  Changes deletes = all_nodes(1, 1);
   rig.checkpoint(*store, deletes);
-  EXPECT_GE(store->unused_bytes(), 400 * tree::kPageBytes);
+  for (uint64_t id = 2; id <= 5000; ++id) {
+    if (id % 4 != 1) deletes.freed.push_back(NodeId{id});
+  }
+  const Checkpoint left = rig.checkpoint(*store, deletes).value;
+  for (int step = 0; step < 3; step++) {
+    store->release_unused(/*is_short=*/false);
+    const auto scrub = [&](auto done) { store->scrub(SIZE_MAX, done); };
+    ASSERT_TRUE(rig.await<Result<ScrubStep>>(scrub).ok());
+  }
+  const Path path = rig.path / "nodes/1.lmdb";
+  EXPECT_LT(File::open(path, O_RDONLY).value.stored_bytes(), 1400 * tree::kPageBytes);
+  store.reset();
+  EXPECT_EQ(rig.open(store).value, left);
+  const Checkpoint refilled = rig.checkpoint(*store, all_nodes(5000, 2)).value;
+  store.reset();
+  EXPECT_EQ(rig.open(store).value, refilled);
 }
 
 TEST(Directory, AFullNodeTakesOnePage) {

@@ -107,6 +107,17 @@ Status File::allocate(uint64_t size) const {
   return {};
 }
 
+uint64_t File::stored_bytes() const {
+  struct stat about {};
+  if (::fstat(descriptor_, &about) != 0) return 0;
+  return std::min<uint64_t>(about.st_size, about.st_blocks * S_BLKSIZE);
+}
+
+bool File::punch_hole(uint64_t offset, uint64_t size) const {
+  return ::fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                     static_cast<off_t>(offset), static_cast<off_t>(size)) == 0;
+}
+
 Status File::truncate(uint64_t size) const {
   if (::ftruncate(descriptor_, static_cast<off_t>(size)) == 0) return {};
   return cannot("truncate", path_, errno);

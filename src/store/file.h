@@ -38,6 +38,8 @@ class File {
 
   int descriptor() const { return descriptor_; }
   uint64_t size() const;
+  // The size without its holes.
+  uint64_t stored_bytes() const;
 
   // Returns kDamaged if `size` bytes cannot be read.
   Status read(uint64_t offset, size_t size, std::string& bytes) const;
@@ -47,6 +49,9 @@ class File {
   // Has the file system set aside room for the first `size` bytes, if it can do that. The file's
   // size and contents stay as they are. May return kNoRoom.
   Status allocate(uint64_t size) const;
+  // Gives the room of these bytes back to the file system, and makes them zeros. Returns false if
+  // it cannot do that.
+  bool punch_hole(uint64_t offset, uint64_t size) const;
   Status truncate(uint64_t size) const;
   Status sync() const;
   // Makes the file durable, and forgets the cached copy. A sync that failed in an earlier process

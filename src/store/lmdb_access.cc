@@ -104,7 +104,7 @@ int Lmdb::open(const Path& path, uint64_t map_bytes) {
   MDB_stat about{};
   mdb_env_stat(environment_, &about);
   page_bytes_ = about.ms_psize;
-  Result<File> file = File::open(path, O_RDONLY);
+  Result<File> file = File::open(path, O_RDWR);
   if (!file.ok()) return errno;
   file_ = std::move(file.value);
   ::posix_fadvise(file_.descriptor(), 0, 0, POSIX_FADV_RANDOM);
@@ -130,7 +130,7 @@ uint64_t Lmdb::unused_bytes() const {
   MDB_stat about{};
   if (!run_guarded([&] { mdb_env_stat(environment_, &about); })) return 0;
   const uint64_t pages = about.ms_branch_pages + about.ms_leaf_pages + about.ms_overflow_pages;
-  const uint64_t size = file_.size();
+  const uint64_t size = file_.stored_bytes();
   return size - std::min(size, pages * page_bytes_);
 }
 

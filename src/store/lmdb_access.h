@@ -41,10 +41,10 @@ class Lmdb {
   // Every transaction must have ended, and none may have committed since `fresh` was opened.
   void swap_environment(Lmdb& fresh) { std::swap(environment_, fresh.environment_); }
 
-  // How much of the file holds no entry. Zero if that cannot be told.
+  // How much of the file's room on the disk holds no entry. Zero if that cannot be told.
   uint64_t unused_bytes() const;
 
-  // For plain reads.
+  // For plain reads, and for punching holes.
   const File& file() const { return file_; }
   // Copies a value out of the kernel's page cache, or returns false: it never waits for the disk.
   // No transaction protects the pages, so the caller must check what it gets.

@@ -6,6 +6,7 @@
 #include <array>
 #include <bit>
 #include <cerrno>
+#include <functional>
 #include <optional>
 #include <ranges>
 
@@ -84,6 +85,21 @@ class Audit {
     return walk_ahead_of(edits) ? "" : "its index is not sound";
   }
 
+  std::string_view of_free_pages(bool keeps_older_commit, FreePages& free) {
+    on_free_page_ = [&](uint64_t commit, PageNumber page) {
+      if (commit < newer_.transaction || !keeps_older_commit) free.numbers.push_back(page);
+    };
+    const std::string_view flaw = ahead_of({});
+    if (!flaw.empty()) return flaw;
+    free.page_bytes = page_bytes_;
+    // A commit that failed may have written beyond the last page.
+    for (PageNumber page = newer_.last_page + 1; page < file_bytes_ / page_bytes_; ++page) {
+      free.numbers.push_back(page);
+    }
+    std::ranges::sort(free.numbers);
+    return "";
+  }
+
  private:
   std::string_view check_bookkeeping() {
     if (!read_metas()) return "its first two pages are not sound";
@@ -128,6 +144,7 @@ class Audit {
               commit <= newer_.transaction && take(pages, count);
       for (PageNumber previous = kNoPage, page = 0; sound && count > 0; --count, previous = page) {
         sound = take(pages, page) && page < previous && claim(page);
+        if (on_free_page_) on_free_page_(commit, page);
         follows_older |= commit == newer_.transaction && page == older_.main.root;
       }
     };
@@ -276,6 +293,7 @@ class Audit {
   Meta newer_{};
   Meta older_{};
   std::vector<bool> claimed_;
+  std::function<void(uint64_t commit, PageNumber page)> on_free_page_;
 
   // The state of the tree that is being walked.
   bool integer_keys_ = false;
@@ -316,6 +334,10 @@ std::string_view audit_entries(const std::vector<std::string>& keys, const File&
 
 std::string_view audit_ahead_of(const Edits& edits, const File& file) {
   return Audit(file, reader_of(file)).ahead_of(edits);
+}
+
+std::string_view list_free_pages(const File& file, bool keeps_older_commit, FreePages& free) {
+  return Audit(file, reader_of(file)).of_free_pages(keeps_older_commit, free);
 }
 
 }  // namespace roamtree::store::lmdb

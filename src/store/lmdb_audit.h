@@ -38,4 +38,13 @@ std::string_view audit_entries(const std::vector<std::string>& keys, const File&
 // Checks only the pages that LMDB may rely on as it makes these edits, and the branch pages.
 std::string_view audit_ahead_of(const Edits& edits, const File& file);
 
+struct FreePages {
+  uint64_t page_bytes = 0;
+  // In ascending order.
+  std::vector<uint64_t> numbers;
+};
+// Lists the pages that the last commit does not use, nor the one before it if that is to be kept.
+// Checks them against LMDB's own pages.
+std::string_view list_free_pages(const File& file, bool keeps_older_commit, FreePages& free);
+
 }  // namespace roamtree::store::lmdb

@@ -70,9 +70,10 @@ Result<Checkpoint> NodeFile::open() {
   const int error = lmdb_.open(path_, std::max(settings_.first_map_bytes, 2 * file.size()));
   if (error != 0) return fail(lmdb_status(error, "open", path_));
   find_pages(fingerprints_);
-  unused_bytes_ = lmdb_.unused_bytes();
   record_keys_ = keys_of(pieces);
-  return checkpoint_ = recorded.value;
+  checkpoint_ = recorded.value;
+  measure_unused();
+  return checkpoint_;
 }
 
 Status NodeFile::create(const Path& draft) {
@@ -144,6 +145,9 @@ Result<Checkpoint> NodeFile::commit_if_room(const Changes& changes, bool with_sp
   }
   const Status status = write(changes, with_spare_record);
   if (status.code == Status::kNoRoom) {
+    // What it did write is unused, and may be all that another store lacks.
+    release_.written_bytes = {};
+    measure_unused();
     const std::lock_guard lock(mutex_);
     staged_.reset();
     return status;
@@ -151,7 +155,7 @@ Result<Checkpoint> NodeFile::commit_if_room(const Changes& changes, bool with_sp
   if (!status.ok()) return fail(status);
   if (changes.written.size() > kMaxKeptBuffers) free_buffers();
   find_pages(staged_->changed);
-  unused_bytes_ = lmdb_.unused_bytes();
+  note_commit(changes);
 
   const std::lock_guard lock(mutex_);
   for (const auto& [id, fingerprint] : staged_->changed) {

@@ -11,6 +11,7 @@
 // failure is final: every later call repeats it.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <memory>
 #include <mutex>
@@ -52,8 +53,10 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
   Result<Checkpoint> commit_if_room(const Changes& changes, bool with_spare_record);
   // Only between commits, on the thread that makes them.
   Result<std::shared_ptr<Copy>> begin_copy();
-  // As in NodeStore. Never blocks.
-  uint64_t unused_bytes() const { return unused_bytes_; }
+  // The unused room that is worth giving back, unless commits need it. Never blocks.
+  uint64_t excess_bytes(bool is_short) const;
+  // As in NodeStore. Only between commits, on the thread that makes them.
+  Status release_unused(bool is_short, bool with_spare_record);
 
  private:
   // An empty fingerprint stands for no node. The page fits in its padding.
@@ -69,6 +72,18 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
     Fingerprints changed;
   };
 
+  // The state of `release_unused` (store/node_file_release.cc).
+  struct Release {
+    // What the last two commits wrote, and how many calls have come since.
+    std::array<uint64_t, 2> written_bytes{};
+    int idle_calls = 0;
+    // What was still unused after the last pass, which the file system did not take.
+    uint64_t kept_bytes = 0;
+    // The page that the present pass has got to, and whether a commit has come since it began.
+    std::optional<uint64_t> next_page;
+    bool has_changed = false;
+  };
+
   // kNoNode if there is none.
   static NodeId first_node_after(NodeId id, Transaction& transaction, std::string& bytes);
 
@@ -79,6 +94,9 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
   void free_buffers();
   void find_pages(Fingerprints& fingerprints);
   std::vector<std::string> next_keys_to_scrub(size_t bytes);
+  void note_commit(const Changes& changes);
+  void measure_unused();
+  Status punch_free_pages(bool keeps_older_commit);
   Status fail(Status status);
   Status damaged(std::string_view why) const;
 
@@ -89,9 +107,11 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
   const Path path_;
   const DirectorySettings settings_;
   Lmdb lmdb_;
-  std::atomic<uint64_t> unused_bytes_ = 0;
-  // The next three members are used only by the committing thread.
-  //
+  // The unused room that the file system may take back.
+  std::atomic<uint64_t> releasable_bytes_ = 0;
+  std::atomic<uint64_t> used_bytes_ = 0;
+  // The next four members are used only by the committing thread.
+  Release release_;
   // The nodes that the scrub's present pass has yet to read, in descending order.
   std::vector<NodeId> unscrubbed_;
   // The keys of the pieces of the checkpoint's record. Empty until a new file's first commit.

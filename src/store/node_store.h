@@ -16,6 +16,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/ids.h"
 #include "store/status.h"
 #include "tree/node.h"
@@ -115,8 +116,11 @@ class NodeStore {
   virtual std::unique_ptr<CopyWriter> write_copy() = 0;
   virtual std::unique_ptr<Spool> make_spool() = 0;
 
-  // A store never shrinks. This much of it holds nothing, and is used before it grows again.
-  virtual uint64_t unused_bytes() = 0;
+  // Gives some unused room back to the file system, in the background, if it is far more than the
+  // next checkpoints will need, or any more while the disk is short of room. Call it every
+  // kReleaseInterval. A later call reports any damage.
+  virtual void release_unused(bool /*is_short*/) {}
+  static constexpr Duration kReleaseInterval = 1s;
 };
 
 }  // namespace roamtree::store

@@ -44,11 +44,7 @@ Result<std::string> ScratchFile::read(Place place) const {
 
 void ScratchFile::release_through(Place place) {
   const uint64_t end = (place.offset + place.bytes) / kBlockBytes * kBlockBytes;
-  if (end > released_ &&
-      ::fallocate(file_.descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                  static_cast<off_t>(released_), static_cast<off_t>(end - released_)) == 0) {
-    released_ = end;
-  }
+  if (end > released_ && file_.punch_hole(released_, end - released_)) released_ = end;
 }
 
 Status ScratchFile::abandon(std::string_view why) const {

@@ -47,9 +47,9 @@ class ThreadedStores::Slot {
     return lock ? file_->read_at_once(id) : tree::NodeRef();
   }
 
-  uint64_t unused_bytes() {
+  bool has_much_unused(bool is_short) {
     const std::lock_guard lock(mutex_);
-    return file_ != nullptr ? file_->unused_bytes() : 0;
+    return file_ != nullptr && file_->excess_bytes(is_short) != 0;
   }
 
   // A new store is a draft until it is complete, so an empty or partial one is always damage.
@@ -294,7 +294,13 @@ class ThreadedStores::Store final : public NodeStore {
     return std::make_unique<FileSpool>(stores_, group_);
   }
 
-  uint64_t unused_bytes() override { return slot_->unused_bytes(); }
+  void release_unused(bool is_short) override {
+    if (!slot_->has_much_unused(is_short) || std::exchange(is_releasing_, true)) return;
+    auto work = [slot = slot_, &stores = stores_, is_short] {
+      return slot->file()->release_unused(is_short, stores.keeps_spare_records());
+    };
+    write(make_task(std::move(work), [this](const Status& /*final*/) { is_releasing_ = false; }));
+  }
 
  private:
   Task make_task(auto work, auto done) {
@@ -305,6 +311,7 @@ class ThreadedStores::Store final : public NodeStore {
   ThreadedStores& stores_;
   const GroupId group_;
   std::shared_ptr<Slot> slot_;
+  bool is_releasing_ = false;
   Lifetime lifetime_;
 };
 

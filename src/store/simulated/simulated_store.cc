@@ -263,8 +263,6 @@ class Store final : public NodeStore {
     return std::make_unique<MemorySpool>(device_, group_);
   }
 
-  uint64_t unused_bytes() override { return 0; }
-
  private:
   Device& device_;
   GroupId group_;
