@@ -53,7 +53,9 @@ has a single failure domain: its zone if there are three, or else its machine.
 
 Each plan indexes the directory afresh, on the loop of group 0's leader: a median of 0.06 ms for 12 servers, 0.8 ms for 120 and 5.3 ms
 for 1,000, once a report period (0.2, 0.24 and 2 s). Each change sends the whole directory, 18 kB for 120 servers and 149 kB for 1,000,
-to every server. Sending differences would be the next step. Groups are never removed, so after a cluster shrinks, its servers hold more than 12.
+to every server. Sending differences would be the next step.
+
+Later entries add [retiring groups](retiring-groups.md), [five replicas and gathering teams again](few-replica-sets.md), [unequal disks](data-goes-where-there-is-room.md) and [zones that return](a-zone-returns.md).
 
 ## Commits
 

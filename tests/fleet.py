@@ -105,7 +105,7 @@ class Server:
 class Fleet:
     """Calling it runs a command against it. A server that ends unbidden fails the test."""
 
-    MOST_SERVERS = 8
+    MOST_SERVERS = 24
 
     def __init__(self, directory, flags, switchboard=None, program=ROAMTREE):
         self.program = program

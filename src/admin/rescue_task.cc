@@ -40,6 +40,7 @@ class RescueTask final : public AdminTask {
   void surveyed(const ClusterStatus& status) override {
     if (!era_ && !begin(status)) return;
     if (ownership_ && !has_found_disputes(status)) return;
+    forget_retired_groups(status);
     spare_recovered_groups(status);
     if (result()) return;
     if (request_.accept_data_loss && !give_notice(status)) return;
@@ -212,6 +213,18 @@ class RescueTask final : public AdminTask {
       if (!request_.accept_data_loss && !plan_.revives_any())
         finish(Outcome::kBadInput, kNothingToRescue);
     }
+  }
+
+  // A group may be unlisted until group 0 is frozen. It held nothing, and will not answer again.
+  void forget_retired_groups(const ClusterStatus& status) {
+    const auto is_retired = [&](const auto& entry) { return !status.lists(entry.first); };
+    std::erase_if(plan_.survivors, is_retired);
+    std::erase_if(plan_.salvages, is_retired);
+    std::erase_if(frozen_, [&](const auto& entry) {
+      if (!is_retired(entry) || !entry.second.claims().empty()) return false;
+      if (settlements_) settlements_->erase(entry.first);
+      return true;
+    });
   }
 
   // Advances every group's salvage. Returns whether all are done.

@@ -232,6 +232,10 @@ bool ClusterStatus::healthy() const {
          });
 }
 
+bool ClusterStatus::lists(GroupId group) const {
+  return std::ranges::binary_search(groups, group, {}, &Group::id);
+}
+
 std::string ClusterStatus::to_json() const {
   Json json = {{"cluster_id", fmt::format("{:016x}", cluster)},
                {"directory_version", directory_version},

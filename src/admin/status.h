@@ -180,6 +180,7 @@ struct ClusterStatus {
   // The cluster is serving, every group has all its replicas healthy, and none is changing its
   // members or refusing the operator's date.
   bool healthy() const;
+  bool lists(GroupId group) const;
 
   std::string to_json() const;
   std::string to_text() const;

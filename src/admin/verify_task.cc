@@ -86,6 +86,9 @@ void VerifyTask::surveyed(const ClusterStatus& status) {
   }
   servers_down_ = missed.size();
   ownership_.surveyed(status);
+  const auto is_retired = [&](const auto& entry) { return !status.lists(entry.first); };
+  std::erase_if(replicas_, is_retired);
+  if (std::erase_if(audits_, is_retired) != 0) return begin_audits();
   finish_if_done();
 }
 

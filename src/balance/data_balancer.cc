@@ -9,6 +9,8 @@ namespace {
 
 // How many light groups each server is told of.
 constexpr size_t kGroupsOffered = 4;
+// About what a home moves while one order ends and the next is given.
+constexpr uint64_t kLeastPagesFromRetiring = 512;
 
 // The groups that a server is told of are drawn at random from the best quarter, so that the homes
 // do not all pick the same few.
@@ -16,6 +18,13 @@ template <typename T>
 std::vector<T> best_quarter(std::vector<T> sorted) {
   sorted.resize(std::min(sorted.size(), std::max(kGroupsOffered, sorted.size() / 4)));
   return sorted;
+}
+
+template <typename T>
+T take_out(std::vector<T>& items, size_t index) {
+  T item = items[index];
+  items.erase(items.begin() + static_cast<int64_t>(index));
+  return item;
 }
 
 uint64_t excess(uint64_t a, uint64_t b) { return a > b ? a - b : 0; }
@@ -36,10 +45,12 @@ void DataBalancer::plan(const pb::Directory& directory) {
     engaged_until_[GroupId{entry->second.order.to_group()}] = cluster_view_.now();
     entry = orders_.erase(entry);
   }
+  absl::erase_if(engaged_until_,
+                 [&](const auto& entry) { return find_group(directory, entry.first) == nullptr; });
 
   std::vector<Sized> open = measure(directory);
   lightest_ = best_quarter(open);
-  if (cluster_view_.is_complete()) give_orders(std::move(open));
+  if (cluster_view_.is_complete()) give_orders(directory, std::move(open));
 }
 
 pb::PlannerAdvice DataBalancer::advise(const pb::Report& report) {
@@ -62,7 +73,7 @@ std::vector<DataBalancer::Sized> DataBalancer::measure(const pb::Directory& dire
     const ClusterView::Group* heard = cluster_view_.last_heard(id);
     if (id == kTopGroup || !group.founded() || heard == nullptr) continue;
     total_pages += heard->report.pages();
-    measured++;
+    if (!group.retiring()) measured++;
     if (cluster_view_.is_open_to_moves(group)) open.push_back({id, heard->report.pages()});
   }
   mean_pages_ = measured == 0 ? 0 : total_pages / measured;
@@ -74,6 +85,7 @@ bool DataBalancer::has_ended(Order& order) const {
   const ClusterView::Group* from = cluster_view_.led(GroupId{order.order.from_group()});
   const ClusterView::Group* to = cluster_view_.led(GroupId{order.order.to_group()});
   if (from == nullptr || to == nullptr) return true;
+  if (order.order.empties() && from->report.pages() == 0) return true;
   // Traffic changes both sizes meanwhile, and may hide the move from either one.
   const uint64_t moved = std::max(excess(order.from_pages, from->report.pages()),
                                   excess(to->report.pages(), order.to_pages));
@@ -87,28 +99,50 @@ bool DataBalancer::has_ended(Order& order) const {
          cluster_view_.period() * settings_.order_life_reports;
 }
 
-void DataBalancer::give_orders(std::vector<Sized> open) {
-  std::erase_if(open, [&](const Sized& sized) {
-    const auto engaged = engaged_until_.find(sized.group);
-    return engaged != engaged_until_.end() &&
-           cluster_view_.led(sized.group)->reported_at <= engaged->second;
-  });
+void DataBalancer::give_orders(const pb::Directory& directory, std::vector<Sized> open) {
+  std::erase_if(open, [&](const Sized& sized) { return is_engaged(sized.group); });
+  std::vector<Sized> retiring;
+  for (const pb::Directory::Group& group : directory.groups()) {
+    const GroupId id{group.id()};
+    const ClusterView::Group* led = group.retiring() ? cluster_view_.led(id) : nullptr;
+    if (led == nullptr || led->report.pages() == 0 || is_engaged(id)) continue;
+    retiring.push_back({id, led->report.pages()});
+  }
+  // Chance has a part in both choices, since either group may be unable to do as it is told.
+  while (!retiring.empty() && !open.empty()) {
+    const Sized from = take_out(retiring, random_.below(retiring.size()));
+    const size_t drawn = random_.below(open.size());
+    const Sized to = take_out(open, random_.below(drawn + 1));
+    const uint64_t wanted = std::max(excess(mean_pages_, to.pages), kLeastPagesFromRetiring);
+    order(from, to, std::min(wanted, settings_.max_order_pages)).set_empties(true);
+  }
   for (size_t pair = 0; pair < open.size() / 2; pair++) {
     const Sized& light = open[pair];
     const Sized& heavy = open[open.size() - 1 - pair];
     const uint64_t pages = pages_to_give(heavy.pages, light.pages);
     if (pages == 0) break;
     RT_REACHED("planner: a heavy group was ordered to give to a light one");
-    Order& given = orders_[heavy.group];
-    given = {.from_pages = heavy.pages, .to_pages = light.pages, .moved_at = cluster_view_.now()};
-    given.order.set_from_group(raw(heavy.group));
-    given.order.set_to_group(raw(light.group));
-    given.order.set_pages(pages);
-    // Random, because the next planner knows nothing of this one's.
-    given.order.set_serial(random_.nonzero());
-    engaged_until_[heavy.group] = kNever;
-    engaged_until_[light.group] = kNever;
+    order(heavy, light, pages);
   }
+}
+
+bool DataBalancer::is_engaged(GroupId group) const {
+  const auto engaged = engaged_until_.find(group);
+  return engaged != engaged_until_.end() &&
+         cluster_view_.led(group)->reported_at <= engaged->second;
+}
+
+pb::PlannerAdvice::Order& DataBalancer::order(Sized from, Sized to, uint64_t pages) {
+  Order& given = orders_[from.group];
+  given = {.from_pages = from.pages, .to_pages = to.pages, .moved_at = cluster_view_.now()};
+  given.order.set_from_group(raw(from.group));
+  given.order.set_to_group(raw(to.group));
+  given.order.set_pages(pages);
+  // Random, because the next planner knows nothing of this one's.
+  given.order.set_serial(random_.nonzero());
+  engaged_until_[from.group] = kNever;
+  engaged_until_[to.group] = kNever;
+  return given.order;
 }
 
 // Never more than half the difference, so every order brings the two closer and the orders end.

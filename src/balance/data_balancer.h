@@ -1,5 +1,5 @@
 // Evens out data by ordering heavy groups to give pages to light ones. Servers hold equally many
-// groups, so equal groups make equal servers.
+// groups, so equal groups make equal servers. A retiring group is ordered to give all that it has.
 //
 // Reports lag behind moves. So a group takes part in one order at a time, and in no other until it
 // has reported again since that one ended: no page is counted twice.
@@ -40,7 +40,9 @@ class DataBalancer {
   std::vector<Sized> measure(const pb::Directory& directory);
   // Notes the order's progress, and says whether it has been carried out or has lapsed.
   bool has_ended(Order& order) const;
-  void give_orders(std::vector<Sized> open);
+  void give_orders(const pb::Directory& directory, std::vector<Sized> open);
+  bool is_engaged(GroupId group) const;
+  pb::PlannerAdvice::Order& order(Sized from, Sized to, uint64_t pages);
   uint64_t pages_to_give(uint64_t heavy, uint64_t light) const;
   std::vector<Sized> draw_from(std::vector<Sized>& pool);
 

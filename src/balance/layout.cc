@@ -245,8 +245,7 @@ std::vector<PeerId> Layout::emptiest_first() const {
 
 int Layout::share_or_mean() const {
   const auto usable = std::max(1, static_cast<int>(usable_.size()));
-  const int mean =
-      (replicas_per_group(directory_) * directory_.groups_size() + usable - 1) / usable;
+  const int mean = (replicas_per_group(directory_) * staying_groups() + usable - 1) / usable;
   return std::max(mean, replicas_per_group(directory_) * groups_per_server_);
 }
 
@@ -268,7 +267,7 @@ int Layout::most_replicas_in_place_of(const pb::Directory::Group& group, PeerId 
   }
   // Where most of a zone is lost, its survivors get no more than a multiple of the exact mean.
   if (up != 0 && lost > up) {
-    return kMostShares * replicas_per_group(directory_) * directory_.groups_size() /
+    return kMostShares * replicas_per_group(directory_) * staying_groups() /
            static_cast<int>(usable_.size());
   }
   // It must stay possible to replace the only server of a zone, and those of a zone that an older
@@ -406,11 +405,8 @@ void Layout::apply(const Move& move) {
 }
 
 void Layout::grow() {
-  const auto& groups = directory_.groups();
-  const auto held = std::ranges::count_if(groups, [](const auto& group) {
-    return GroupId{group.id()} != kTopGroup && !group.retiring();
-  });
-  int missing = groups_per_server_ * static_cast<int>(usable_.size()) - static_cast<int>(held);
+  const int held = staying_groups() - (find_group(directory_, kTopGroup) != nullptr ? 1 : 0);
+  int missing = groups_per_server_ * static_cast<int>(usable_.size()) - held;
   if (missing <= 0 || directory_.last_group() + missing > kLastGroup) return;
   // A new server may be meant to take the place of one that is absent or draining.
   std::map<int, int> awaited_by_domain;
@@ -492,6 +488,7 @@ PeerId Layout::best_host(const Members& others, Need need, Filter free) const {
 void Layout::count(const pb::Directory::Group& group, int sign) {
   if (GroupId{group.id()} == kTopGroup) return;
   if (group.retiring()) {
+    retiring_groups_ += sign;
     for (const uint64_t member : group.members()) servers_.at(PeerId{member}).retiring += sign;
     return;
   }

@@ -138,6 +138,8 @@ class Layout {
     absl::flat_hash_map<PeerId, int> ties;
   };
 
+  // Group 0 is among them.
+  int staying_groups() const { return directory_.groups_size() - retiring_groups_; }
   int share_or_mean() const;
   int most_replicas_in_place_of(const pb::Directory::Group& group, PeerId member) const;
   // The server for `move_from`, or kNobody.
@@ -159,6 +161,7 @@ class Layout {
   pb::Directory& directory_;
   const int groups_per_server_;
   DiskUse disk_use_;
+  int retiring_groups_ = 0;
   absl::flat_hash_map<PeerId, Server> servers_;
   // In the directory's order, which breaks ties.
   std::vector<PeerId> usable_;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "balance/retirement.h"
+
 namespace roamtree::balance {
 namespace {
 
@@ -16,6 +18,32 @@ int count_live_machines(const pb::Directory& directory, const Resources& resourc
     machines.insert(each.machine());
   }
   return static_cast<int>(machines.size());
+}
+
+// Takes the groups that would retire out of the directory, and shares their data among the others.
+Resources retire_surplus(pb::Directory& directory, Resources resources) {
+  mark_surplus_groups(directory, resources.groups_per_server);
+  DiskReports& disks = resources.disks;
+  const auto add = [&](const pb::Directory::Group& group, int64_t bytes) {
+    disks.replica_bytes[GroupId{group.id()}] += bytes;
+    for (const PeerId member : members_of(group)) {
+      if (disks.free_bytes.contains(member)) disks.free_bytes[member] -= bytes;
+    }
+  };
+  auto& groups = *directory.mutable_groups();
+  int64_t given_bytes = 0;
+  for (const pb::Directory::Group& group : groups) {
+    const int64_t bytes = group.retiring() ? disks.replica_bytes[GroupId{group.id()}] : 0;
+    given_bytes += bytes;
+    add(group, -bytes);
+  }
+  groups.erase(
+      std::remove_if(groups.begin(), groups.end(), std::mem_fn(&pb::Directory::Group::retiring)),
+      groups.end());
+  for (const pb::Directory::Group& group : groups) {
+    if (GroupId{group.id()} != kTopGroup) add(group, given_bytes / (groups.size() - 1));
+  }
+  return resources;
 }
 
 // A layout in which every move is made at once.
@@ -109,7 +137,8 @@ std::string objection_to_drain(const std::string& address, pb::Directory directo
         "zone first.",
         address);
   }
-  Trial trial(directory, resources);
+  const Resources afterwards = retire_surplus(directory, resources);
+  Trial trial(directory, afterwards);
   if (!trial.drain()) {
     return fmt::format(
         "Draining {} would give the servers that can take its place over three times their share "

@@ -130,6 +130,7 @@ std::optional<pb::Directory> Planner::plan(const pb::Directory& directory, Insta
     const std::set<PeerId> lost = find_lost(next);
     drop_groups_that_cannot_start(next);
     forget(next, lost);
+    retirement_.plan(next);
     change_suspect_leaders(next);
     const auto is_trusted = [&](PeerId server) {
       return cluster_view_.is_present(server) && !stalls_.is_on_probation(server);
@@ -320,6 +321,7 @@ void Planner::replace_members(pb::Directory& next, Layout& layout, const std::se
            std::ranges::count(led->report.demoted(), raw(member)) == 0;
   });
   replace_where([&](const auto& group, PeerId member) {
+    if (retirement_.is_going(GroupId{group.id()}) && cluster_view_.is_present(member)) return false;
     return group.leaving().empty() &&
            (layout.is_draining(member) || layout.is_misplaced(group, member));
   });

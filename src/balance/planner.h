@@ -18,6 +18,7 @@
 #include "balance/layout.h"
 #include "balance/objections.h"
 #include "balance/offers.h"
+#include "balance/retirement.h"
 #include "balance/settings.h"
 #include "balance/stall_detector.h"
 #include "balance/transfers.h"
@@ -66,6 +67,7 @@ class Planner {
   StallDetector stalls_{settings_, cluster_view_};
   DataBalancer data_balancer_;
   Offers offers_{cluster_view_};
+  Retirement retirement_{settings_, cluster_view_};
   std::set<std::string> to_drain_;
   std::optional<int> wanted_replicas_;
   // Since when each group that is not founded has had all its members up, and no leader.

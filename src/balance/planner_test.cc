@@ -137,6 +137,7 @@ TEST_F(PlannerTest, DoesNotDoubleUpInAZoneUntilTheLostOneIsDrained) {
 class UnevenZones : public PlannerTest {
  protected:
   static constexpr int kServers = 30;
+  static constexpr int kFirstGroups = 4 * kServers;
 
   void SetUp() override {
     start(make_servers(kServers, 1, 3));
@@ -148,7 +149,7 @@ class UnevenZones : public PlannerTest {
     }
   }
   bool last_holds_a_fair_share() const {
-    return Shares(directory).replicas.at(last) < directory.groups_size() / 2;
+    return Shares(directory).replicas.at(last) < kFirstGroups / 2;
   }
 
   PeerId last = kNobody;
@@ -248,8 +249,14 @@ TEST_F(PlannerTest, TheOnlyServerOfAZoneIsNotGivenEveryGroupAsTheOthersGrow) {
   EXPECT_EQ(range_of(Shares(directory).replicas).second, 24);
 }
 
+// These tests overfill servers by lowering their share, which would otherwise retire groups.
+class OverfullZone : public PlannerTest {
+ protected:
+  void SetUp() override { level = kOldestFeatureLevel; }
+};
+
 // The cluster is from before the limit. Each of the small zone's servers is far beyond it.
-TEST_F(PlannerTest, ANewServerTakesThePlaceOfOneThatIsMoreThanFull) {
+TEST_F(OverfullZone, ANewServerTakesThePlaceOfOneThatIsMoreThanFull) {
   for (const int in_the_zone : {1, 2, 3}) {
     auto servers = make_servers(31, 1, 2);
     for (int place = 0; place < in_the_zone; place++) servers[place].set_zone("small");
@@ -269,7 +276,7 @@ TEST_F(PlannerTest, ANewServerTakesThePlaceOfOneThatIsMoreThanFull) {
 }
 
 // Half way through, the directory is much as it is in the next test after two of its losses.
-TEST_F(PlannerTest, NewServersTakeThePlacesOfBothOfAZoneThatIsMoreThanFull) {
+TEST_F(OverfullZone, NewServersTakeThePlacesOfBothOfAZoneThatIsMoreThanFull) {
   auto servers = make_servers(45, 1, 2);
   for (const int place : {0, 1, 43, 44}) servers[place].set_zone("small");
   settings.groups_per_server = 8;
@@ -286,7 +293,7 @@ TEST_F(PlannerTest, NewServersTakeThePlacesOfBothOfAZoneThatIsMoreThanFull) {
 }
 
 // The planner cannot tell such losses from the replacements above.
-TEST_F(PlannerTest, TheLastServerOfAZoneThatIsMoreThanFullIsNotGivenEveryGroup) {
+TEST_F(OverfullZone, TheLastServerOfAZoneThatIsMoreThanFullIsNotGivenEveryGroup) {
   auto servers = make_servers(45, 1, 2);
   for (int place = 0; place < 4; place++) servers[place].set_zone("small");
   start(servers);
@@ -300,7 +307,7 @@ TEST_F(PlannerTest, TheLastServerOfAZoneThatIsMoreThanFullIsNotGivenEveryGroup) 
   EXPECT_KNOWN_ISSUE("H21", held < directory.groups_size() / 2);
 }
 
-TEST_F(PlannerTest, TheLastServerOfAZoneThatIsMoreThanFullIsGivenNoMoreThanItsMemoryAllows) {
+TEST_F(OverfullZone, TheLastServerOfAZoneThatIsMoreThanFullIsGivenNoMoreThanItsMemoryAllows) {
   auto servers = make_servers(45, 1, 2);
   for (int place = 0; place < 4; place++) servers[place].set_zone("small");
   give_the_least_memory(servers);
@@ -447,7 +454,7 @@ TEST_F(PlannerTest, DrainsAServerAndForgetsItOnceItHasStopped) {
   run_until([&] { return !holds_anything(drained); });
   run_for(2min);
   EXPECT_FALSE(holds_anything(drained));
-  EXPECT_EQ(range_of(Shares(directory).leads), std::pair(5, 6));
+  EXPECT_EQ(range_of(Shares(directory).leads), std::pair(4, 4));
   stop(drained);
   EXPECT_LT(run_until([&] { return find_server(directory, drained) == nullptr; }), 1min);
 }

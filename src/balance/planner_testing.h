@@ -8,6 +8,7 @@
 
 #include "balance/planner.h"
 #include "balance/testing.h"
+#include "base/features.h"
 #include "tree/node.h"
 
 namespace roamtree::balance {
@@ -23,6 +24,7 @@ class PlannerTest : public testing::Test {
 
   void start(const std::vector<pb::Directory::Server>& servers) {
     directory = found_cluster(1, servers, settings.groups_per_server);
+    directory.set_feature_level(raw(level));
     for (const auto& server : servers) up[server_id(server.address())] = server;
     run_for(5s);
     ASSERT_TRUE(is_at_rest());
@@ -115,6 +117,9 @@ class PlannerTest : public testing::Test {
       ASSERT_EQ(next->version(), directory.version() + 1);
       ASSERT_TRUE(is_well_formed(*next));
       directory = std::move(*next);
+      std::erase_if(groups, [&](const auto& entry) {
+        return find_group(directory, GroupId{entry.first}) == nullptr;
+      });
     }
   }
 
@@ -134,7 +139,8 @@ class PlannerTest : public testing::Test {
     } else {
       group.copied_at = all_up ? std::min(group.copied_at, now + copy_time) : kNever;
     }
-    const uint64_t moved = std::min({group.order.pages(), group.pages, kSlicePages});
+    if (find_group(directory, GroupId{group.order.to_group()}) == nullptr) group.order.Clear();
+    const uint64_t moved = std::min({group.order.pages(), group.pages, slice_pages});
     group.order.set_pages(group.order.pages() - moved);
     group.pages -= moved;
     groups[group.order.to_group()].pages += moved;
@@ -144,6 +150,7 @@ class PlannerTest : public testing::Test {
     report.set_group(listed.id());
     report.set_pages(group.pages);
     report.set_settled(true);
+    report.set_closed(listed.retiring() && group.pages == 0);
     for (const PeerId voter : group.voters) {
       report.add_voters(raw(voter));
       if (is_up(voter)) report.add_in_step(raw(voter));
@@ -166,9 +173,9 @@ class PlannerTest : public testing::Test {
     planner_advice = std::move(heard);
   }
 
-  static constexpr uint64_t kSlicePages = 512;
   static constexpr int kLeastCapacity = 37;
   Settings settings;
+  FeatureLevel level = kNewestFeatureLevel;
   Random random{1};
   Instant now{};
   std::optional<Planner> planner{std::in_place, settings, random, now};
@@ -181,6 +188,7 @@ class PlannerTest : public testing::Test {
   std::map<uint32_t, Group> groups;
   std::deque<std::map<PeerId, pb::Report>> on_their_way;
   size_t lag = 1;
+  uint64_t slice_pages = 512;
   Duration copy_time = 2s;
   pb::PlannerAdvice planner_advice;
   int copies = 0;

@@ -37,6 +37,9 @@ struct Settings {
   // empty disk it counts as new, and is given replicas. So this must be long enough for the
   // operator to hear that the server is safe to stop.
   Duration forget_drained_after = 30s;
+  // A retiring group is kept for this long after its last keys have left, so that its home corrects
+  // the routes of most callers.
+  Duration unlist_after = 5s;
   // How many replicas a server may be receiving, and sending, at once.
   int copies_in = 1;
   int copies_out = 2;

@@ -23,6 +23,23 @@ bool awaits_an_anchor(const replica::Replica& replica, const net::Transport& tra
          });
 }
 
+// Whether the replica holds keys, and has not seen its group give them all away. A replica applies
+// nothing after a restart until it hears a leader, so its log counts too.
+bool may_hold_last_copy(const replica::Replica& replica) {
+  const group::Group& group = home::group_of(replica);
+  if (group.is_closed()) return false;
+  bool has_keys = group.branch_count() != 0;
+  pb::Command command;
+  for (replica::LogIndex index = replica.applied_index(); index < replica.last_index();) {
+    const raft::Entry& entry = replica.entry(++index);
+    if (!raft::is_command(entry.kind) || group::is_batch(entry.data)) continue;
+    if (!group::Group::parse(entry.data, command)) continue;
+    if (command.has_close()) return false;
+    has_keys |= command.has_adopt();
+  }
+  return has_keys;
+}
+
 // A leader that keeps losing its group waits up to 2^4 times the usual timeout for it.
 constexpr int kMostDoublings = 4;
 // A disk that is too slow for an election takes so long over these that its server reports it.
@@ -140,6 +157,12 @@ void ReplicaReconciler::destroy_replicas() {
     if (has_missed_a_rescue(group)) {
       // The next tick finds an empty replica, and leaves the quarantined one to the operator.
       host_.withdraw(group, "A rescue has carried on from another server's copy.");
+      continue;
+    }
+    const replica::Replica* replica = host_.find(group);
+    if (directory_.is_retired(group) && replica != nullptr && may_hold_last_copy(*replica)) {
+      RT_REACHED("retirement: a replica that had missed it was set aside");
+      host_.withdraw(group, "The group has been retired, and this copy is from before that.");
       continue;
     }
     RT_REACHED("control: a replica that had moved away was deleted");

@@ -25,6 +25,8 @@ pb::ReplicaReport describe(replica::Replica& replica) {
   report.set_pages(group.pages());
   report.set_rows(group.rows());
   report.set_branches(group.branch_count());
+  // The group is kept for as long as a reader may come back for its last changes.
+  report.set_closed(group.is_closed() && !group.stream().has_subscriptions());
   report.set_next_expiry_ms(group.earliest_expiry_ms());
   if (const home::Home* home = home::GroupStateMachine::of(replica).home();
       home && report.serving()) {

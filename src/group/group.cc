@@ -333,7 +333,8 @@ bool Group::adopt(const pb::Command::Adopt& adoption, tree::Edit& edit) {
     return true;
   }
   // Beyond the limit, the slice's holds would end early here.
-  if (is_closed_ || (adoption.time_limit_ms() != 0 && time_.now_ms() > adoption.time_limit_ms())) {
+  if ((is_closed_ && !planted(Bug::kCloseWithKeys)) ||
+      (adoption.time_limit_ms() != 0 && time_.now_ms() > adoption.time_limit_ms())) {
     owned_branches_.note_received(source, outcome);
     return true;
   }

@@ -26,18 +26,18 @@ void ask_for(tree::NodeSource& nodes, NodeId id, const KeyRange& range) {
   }
 }
 
-std::optional<Stretch> read_around(tree::Edit& edit, const tree::Branch& top,
+std::optional<Stretch> read_around(tree::NodeSource& nodes, const tree::Branch& top,
                                    const KeyRange& range) {
   Stretch stretch;
-  const tree::Node* leaf = tree::descend(edit, top, {range.low, !range.low.empty()});
-  for (; leaf != nullptr; leaf = edit.get(leaf->right())) {
+  const tree::Node* leaf = tree::descend(nodes, top, {range.low, !range.low.empty()});
+  for (; leaf != nullptr; leaf = nodes.get(leaf->right())) {
     stretch.routes.learn(*leaf);
     for (size_t row = 0; row < leaf->count(); row++) {
       stretch.rows.emplace(leaf->key_at(row), leaf->value_at(row));
     }
     if (leaf->high().empty() || (!range.high.empty() && range.high < leaf->high())) return stretch;
   }
-  ask_for(edit, top.root, range);
+  ask_for(nodes, top.root, range);
   return std::nullopt;
 }
 
@@ -71,6 +71,18 @@ tree::Branch create(tree::Edit& edit) {
 
 routing::Owner owner_at(const tree::Node& leaf, Position at) {
   return routing::Owner::decode(leaf.value_at(leaf.floor(at).value())).value();
+}
+
+std::optional<std::vector<routing::Owner>> owners_of(tree::NodeSource& nodes,
+                                                     const tree::Branch& top,
+                                                     const KeyRange& range) {
+  const std::optional<Stretch> stretch = read_around(nodes, top, range);
+  if (!stretch) return std::nullopt;
+  std::vector<routing::Owner> owners;
+  for (const auto& [low, route] : stretch->routes.all()) {
+    if (range.overlaps({low, route.high})) owners.push_back(route.owner);
+  }
+  return owners;
 }
 
 bool record(tree::Edit& edit, tree::Branch& top, const pb::Route& route, FeatureLevel level) {

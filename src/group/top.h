@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "base/features.h"
 #include "proto/walk.pb.h"
@@ -15,6 +16,10 @@ namespace roamtree::group::top {
 tree::Branch create(tree::Edit& edit);
 
 routing::Owner owner_at(const tree::Node& leaf, Position at);
+// Those of all the routes that overlap a range. Nothing if a node is missing.
+std::optional<std::vector<routing::Owner>> owners_of(tree::NodeSource& nodes,
+                                                     const tree::Branch& top,
+                                                     const KeyRange& range);
 
 // Records a route for those of its keys that have no route of a higher or equal epoch yet. So
 // routes may arrive late, twice or out of order. Returns false if a node is missing.

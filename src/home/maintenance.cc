@@ -1,5 +1,7 @@
 #include "home/maintenance.h"
 
+#include "home/move/retiring.h"
+
 namespace roamtree::home {
 
 pb::Config config_for(const Settings& settings) {
@@ -35,6 +37,8 @@ std::optional<pb::Command> Maintenance::next() {
     command.set_feature_level(raw(directory_.highest_level()));
   } else if (!leadership_.group().has_begun()) {
     *command.mutable_begin() = config_;
+  } else if (should_close(leadership_.group(), directory_.get())) {
+    command.set_close(true);
   } else if (leadership_.group().has_old_records(leadership_.clocks().earliest_ms())) {
     command.mutable_purge();
   } else {

@@ -92,6 +92,13 @@ void Walker::cross_top(pb::Continuation& continuation) {
 }
 
 void Walker::enter_branch(pb::Continuation& continuation) {
+  // A check is about one group's feeds, so it is left to fail.
+  if (directory_.is_retired(GroupId{continuation.group()}) && !continuation.has_check()) {
+    RT_REACHED("retirement: a route led to a retired group");
+    if (local_homes_ != nullptr) return back_up(continuation);
+    continuation.set_group(raw(kTopGroup));
+    return walk(continuation);
+  }
   if (caller_ != nullptr && policy_of(continuation) == Policy::kFetch && fetch_path(continuation)) {
     return;
   }

@@ -116,6 +116,7 @@ control::ControlSettings draw_control_plane(Dice& dice) {
   control_plane.placement.groups_per_server = dice.count(1, 3);
   control_plane.placement.report_period = dice.time(100ms, 400ms);
   control_plane.placement.repair_after = dice.time(1s, 10s);
+  control_plane.placement.unlist_after = control_plane.placement.repair_after / 6;
   control_plane.placement.outage_multiplier = static_cast<int>(dice.count(1, 3));
   control_plane.placement.forget_after = dice.time(10s, 1h);
   control_plane.placement.copies_in = static_cast<int>(dice.count(1, 3));

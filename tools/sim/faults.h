@@ -24,5 +24,6 @@ Faults special_faults();
 Faults jump_faults();
 // For clusters that have five replicas, or may get them.
 Faults double_faults();
+Faults resizing_faults();
 
 }  // namespace roamtree::sim

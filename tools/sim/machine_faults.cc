@@ -1,5 +1,6 @@
 #include <spdlog/spdlog.h>
 
+#include "balance/retirement.h"
 #include "sim/faults.h"
 #include "sim/nemesis.h"
 
@@ -115,11 +116,60 @@ bool add_server(Nemesis& nemesis) {
   return true;
 }
 
-bool drain_server(Nemesis& nemesis) {
-  if (!may_add_server(nemesis)) return false;
+// Holds back the offers to some group, or its answers, for long enough that it may retire. Its own
+// moves go on. Offers may then arrive all at once, after it has closed.
+void hold_up_moves_to(GroupId target, Nemesis& nemesis) {
+  const bool holds_offers = nemesis.random.chance(0.5);
+  const Duration length = nemesis.random.between(1s, 8s);
+  const auto hold = [&](Duration how_long, Trap::Predicate wanted) {
+    Trap& trap = nemesis.cluster.intercept(std::move(wanted));
+    nemesis.after(how_long, [&trap] { trap.release(); });
+  };
+  hold(length, [target](const Message& message) {
+    return message.move().has_outcome() && GroupId{message.move().sender().group()} == target;
+  });
+  if (holds_offers) {
+    hold(nemesis.random.between(0s, length), [target](const Message& message) {
+      return message.move().has_offer() && GroupId{message.move().to_group()} == target;
+    });
+  }
+  nemesis.cluster.begin_move(nemesis.workload.draw_range(), target);
+}
+
+bool begin_drain(Nemesis& nemesis) {
   SimulatedServer* server = nemesis.running_server();
-  return server != nullptr && std::ranges::count(nemesis.casualties(), server) == 0 &&
-         nemesis.simulated_operator.begin_drain(*server);
+  if (server == nullptr || std::ranges::count(nemesis.casualties(), server) != 0 ||
+      !nemesis.simulated_operator.begin_drain(*server)) {
+    return false;
+  }
+  pb::Directory directory = nemesis.cluster.directory();
+  for (pb::Directory::Server& listed : *directory.mutable_servers()) {
+    if (listed.address() == server->address()) listed.set_draining(true);
+  }
+  balance::mark_surplus_groups(directory,
+                               server->settings.control_plane.placement.groups_per_server);
+  for (const pb::Directory::Group& group : directory.groups()) {
+    if (group.retiring() && nemesis.random.chance(0.5))
+      hold_up_moves_to(GroupId{group.id()}, nemesis);
+  }
+  return true;
+}
+
+bool drain_server(Nemesis& nemesis) { return may_add_server(nemesis) && begin_drain(nemesis); }
+
+// Adds a server to each zone if the cluster is down to its first size, and otherwise drains one.
+bool resize_cluster(Nemesis& nemesis) {
+  constexpr size_t kAddedAtOnce = 3;
+  Cluster& cluster = nemesis.cluster;
+  const size_t size = std::ranges::count_if(cluster.servers(), [&](const SimulatedServer& server) {
+    return !nemesis.simulated_operator.is_gone(server);
+  });
+  if (nemesis.strandings != 0) return false;
+  if (size > nemesis.model.cluster.servers) return begin_drain(nemesis);
+  for (size_t added = 0; added < kAddedAtOnce; added++) {
+    cluster.add_server(cluster.servers()[added].settings.control_plane.zone);
+  }
+  return true;
 }
 
 bool lose_server(Nemesis& nemesis) {
@@ -190,6 +240,8 @@ bool replace_and_wake(Nemesis& nemesis) {
 }
 
 }  // namespace
+
+Faults resizing_faults() { return {{"cluster grows or shrinks", resize_cluster}}; }
 
 Faults machine_faults() {
   return {{"pause", pause},

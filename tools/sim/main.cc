@@ -93,6 +93,8 @@ void add_flags(CLI::App& app, Options& options) {
       {"lose-past-intents", Bug::kLosePastIntents},
       {"commit-one-intent", Bug::kCommitOneIntent},
       {"drop-intents-in-move", Bug::kDropIntentsInMove},
+      {"unseal-for-retired-target", Bug::kUnsealForRetiredTarget},
+      {"close-with-keys", Bug::kCloseWithKeys},
       {"read-past-intents", Bug::kReadPastIntents},
       {"drop-resolved-changes", Bug::kDropResolvedChanges},
       {"drop-subscriptions-in-move", Bug::kDropSubscriptionsInMove},

@@ -85,6 +85,7 @@ bool Nemesis::strike_with(const std::string& name) {
   Faults faults = all_faults();
   faults.merge(special_faults());
   faults.merge(jump_faults());
+  faults.merge(resizing_faults());
   faults.merge(double_faults());
   if (!faults.at(name)(*this)) return false;
   spdlog::info("FAULT: {}", name);

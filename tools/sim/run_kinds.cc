@@ -17,6 +17,13 @@ void share_machines(FaultModel& model) {
   model.faults.emplace_back("machine loses its disks");
 }
 
+// The other faults come as often as they would have.
+void grow_and_shrink(FaultModel& model) {
+  model.faults.insert(model.faults.end(), model.faults.size() + 1, "cluster grows or shrinks");
+  model.mean_fault_gap /= 2;
+  model.length *= 2;
+}
+
 // An old disk cannot be told from a sound one, so no promise covers it beside another bad one.
 void spare_the_disks(FaultModel& model) {
   const std::set<std::string> harmless = {"network storm",
@@ -125,6 +132,7 @@ void allow_five_replicas(FaultModel& model, const RunKind& kind) {
 std::map<std::string, RunKind> run_kinds() {
   std::map<std::string, RunKind> kinds = {{"passing-faults", {}},
                                           {"shared-machines", {RunKind::kSharedMachines}},
+                                          {"grow-and-shrink", {RunKind::kGrowAndShrink}},
                                           {"after-a-rescue", {RunKind::kAfterARescue}},
                                           {"lost-servers-return", {RunKind::kLostServersReturn}},
                                           {"staggered-restore", {RunKind::kDisksOfDifferentAges}},
@@ -154,6 +162,7 @@ FaultModel draw_model(uint64_t seed, const RunKind& kind) {
     return model;
   }
   if (kind.family == RunKind::kSharedMachines) share_machines(model);
+  if (kind.family == RunKind::kGrowAndShrink) grow_and_shrink(model);
   if (kind.may_need_a_rescue()) spare_the_disks(model);
   if (kind.family == RunKind::kDisksOfDifferentAges) make_two_sets_of_servers(model);
   if (kind.family == RunKind::kSlowClock) {

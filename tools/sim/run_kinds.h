@@ -15,6 +15,9 @@ struct RunKind {
     kPassingFaults,
     // The same, with two servers on each machine, which may lose the disks of both.
     kSharedMachines,
+    // The same, while servers are added and drained again and again. The cluster must end with no
+    // more groups than its servers should have.
+    kGrowAndShrink,
     // Two servers lose their disks together. Each group must then refuse or be right, until a
     // rescue.
     kTwoBadDisks,

@@ -77,6 +77,9 @@ void SimulatedOperator::ask_for_drain() {
   admin_.begin({.cluster = cluster_.addresses()}, request, [this](admin::AdminResult result) {
     spdlog::info("{}", result.message);
     cluster_.world().scheduler.after(result.outcome == Outcome::kDone ? 0s : kLookGap, [=, this] {
+      if (result.message.find("no room to repair") != std::string::npos) {
+        cluster_.add_server(draining_->settings.control_plane.zone);
+      }
       // A server that has died meanwhile may have been repaired away and forgotten.
       if (result.outcome != Outcome::kDone && !is_gone(*draining_)) return ask_for_drain();
       draining_->cut_power();

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <set>
 
+#include "balance/retirement.h"
 #include "base/probes.h"
 #include "check/checker.h"
 #include "check/history_file.h"
@@ -135,6 +136,7 @@ class Simulation {
     if (kind_.family == RunKind::kAfterARescue) {
       usual.insert(usual.begin() + 1, {&S::lose_a_majority, &S::recover});
     }
+    if (kind_.family == RunKind::kGrowAndShrink) usual.push_back(&S::shed_groups);
     return usual;
   }
 
@@ -441,6 +443,23 @@ class Simulation {
     if (all_gone() || cluster_.wait_until(all_gone, kCallLimit)) return "";
     return "A key stayed pinned, or a commit record was never dropped.\n" +
            cluster_.status().to_text();
+  }
+
+  std::string shed_groups() {
+    const auto is_done = [&] {
+      pb::Directory directory = cluster_.directory();
+      balance::mark_surplus_groups(directory,
+                                   model_.cluster.server.control_plane.placement.groups_per_server);
+      return std::ranges::none_of(directory.groups(), &pb::Directory::Group::retiring);
+    };
+    // Keys wait where they are while no other group has room for their retry records.
+    const Duration retention = model_.cluster.server.home.retention;
+    // An empty group then stays until its last subscription has ended.
+    constexpr Duration kLongestSubscription = 150s;
+    const Instant end = cluster_.now() + kRecoveryLimit + kLongestSubscription +
+                        std::chrono::ceil<Duration>(retention * model_.cluster.retention_spread);
+    while (!is_done() && cluster_.now() < end) cluster_.wait(1s);
+    return is_done() ? "" : "A group was never retired.\n" + cluster_.status().to_text();
   }
 
   std::string verify() { return cluster_.verify(); }

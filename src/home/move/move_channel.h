@@ -47,6 +47,7 @@ class MoveChannel {
   // the slices of a surge one by one, while its calls queued for their old home.
   void announce(const pb::Route& route);
 
+  bool is_retired(GroupId group) const { return directory_.is_retired(group); }
   const pb::Directory& directory() const { return directory_.get(); }
 
   bool has_local() const { return !local_.empty(); }

@@ -54,7 +54,8 @@ bool Mover::begin(const KeyRange& range, GroupId target, const Purpose& purpose)
 }
 
 bool Mover::can_move_to(GroupId target) const {
-  return !is_moving_to(target) && target != leadership_.group().id() && target != kTopGroup;
+  return !is_moving_to(target) && target != leadership_.group().id() && target != kTopGroup &&
+         !move_channel_.is_retired(target);
 }
 
 // Cuts a range short at the first move that begins inside it.
@@ -82,6 +83,10 @@ void Mover::receive(const pb::MoveMessage& message) {
       move.outcome = message.outcome();
       move.enter(move.outcome.has_route() ? Stage::kRecording : Stage::kEnding);
       if (move.outcome.has_route()) note_adoption(target, move);
+    } else if (move.stage == Stage::kOffering && sender == kTopGroup && move.questions > 0 &&
+               GroupId{message.fate().target()} == target &&
+               message.fate().number() == partner(target).last_sent) {
+      take_fate(message.fate(), move);
     } else if (move.stage == Stage::kRecording && message.has_recorded() &&
                serialize(message.recorded()) == serialize(move.outcome.route())) {
       move.enter(Stage::kEnding);
@@ -280,6 +285,7 @@ void Mover::offer(GroupId target, Move& move, Instant now) {
   move.rows = packed->rows;
   move.pages =
       leadership_.group().owned_branches().find(Position{move.range.low})->branch.summary.pages;
+  if (move_channel_.is_retired(target)) return ask_fate(target, move, now);
   packed->slice.set_number(partner(target).last_sent);
   const size_t bytes = std::max(packed->slice.ByteSizeLong(), kUsualOfferBytes);
   pb::MoveMessage& message = ask(target, move, now);
@@ -287,6 +293,28 @@ void Mover::offer(GroupId target, Move& move, Instant now) {
   leadership_.reread_clocks();
   *message.mutable_present() = present_time_of(leadership_);
   move.ask_at += kTimePerFurtherByte * static_cast<int64_t>(bytes - kUsualOfferBytes);
+}
+
+void Mover::ask_fate(GroupId target, Move& move, Instant now) {
+  const group::Group& group = leadership_.group();
+  const uint64_t epoch = group.owned_branches().find(Position{move.range.low})->epoch;
+  pb::MoveFate& fate = *ask(kTopGroup, move, now).mutable_fate();
+  fate.set_target(raw(target));
+  fate.set_number(partner(target).last_sent);
+  *fate.mutable_sealed() = routing::make_route(move.range, {group.id(), epoch});
+}
+
+void Mover::take_fate(const pb::MoveFate& fate, Move& move) {
+  const bool was_adopted = fate.kind() == pb::MoveFate::ADOPTED;
+  if (!was_adopted && fate.kind() != pb::MoveFate::NOT_ADOPTED) return;
+  RT_REACHED_IF("retirement: a retired target had adopted a slice", was_adopted);
+  RT_REACHED_IF("retirement: a retired target had not adopted a slice", !was_adopted);
+  move.outcome.set_number(fate.number());
+  if (was_adopted && !planted(Bug::kUnsealForRetiredTarget)) {
+    *move.outcome.mutable_route() =
+        routing::make_route(move.range, {GroupId{fate.target()}, fate.sealed().epoch() + 1});
+  }
+  move.enter(Stage::kEnding);
 }
 
 void Mover::hand_over_if_unanswered(GroupId target, Move& move, Instant now) {

@@ -46,6 +46,7 @@
 //   - While the target has no leader, the sealed keys are unavailable, and are reported as an
 //     outage. The source cannot time out and unseal them, since the target may have adopted them.
 //     If either group is lost for good, the settlement of a rescue ends the move.
+//   - If the target has been retired, group 0 answers in its place (balance/retirement.h).
 //   - If the source is restored from copies older than a move, it stops
 //   (home/move/history_check.h).
 //   - While group 0 has no leader, the move waits at step 4, and the target serves the keys.
@@ -170,6 +171,8 @@ class Mover {
   void measure(Move& move);
   void seal(GroupId target, Move& move);
   void offer(GroupId target, Move& move, Instant now);
+  void ask_fate(GroupId target, Move& move, Instant now);
+  void take_fate(const pb::MoveFate& fate, Move& move);
   void hand_over_if_unanswered(GroupId target, Move& move, Instant now);
   void end(GroupId target, Move& move);
   void note_adoption(GroupId target, const Move& move);

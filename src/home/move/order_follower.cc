@@ -20,10 +20,11 @@ Instant OrderFollower::turn(Instant now) {
                                        &pb::PlannerAdvice::Order::from_group);
   if (order == orders.end()) return kNever;
   if (order->serial() != order_.serial) {
-    order_ = {order->serial(), GroupId{order->to_group()}, order->pages()};
+    order_ = {order->serial(), GroupId{order->to_group()}, order->pages(), order->empties()};
   }
   if (order_.pages_left == 0 || mover_.is_moving_to(order_.target)) return kNever;
-  if (now >= order_.next_slice_at) {
+  // A small cache keeps a node that has loaded for this turn only.
+  if (std::exchange(order_.awaits_node, false) || now >= order_.next_slice_at) {
     // This is brought forward, above, if the slice arrives.
     order_.next_slice_at = now + settings_.move_retry;
     give_slice();
@@ -56,10 +57,11 @@ bool OrderFollower::give_from(Position end) {
   const uint64_t most = settings_.slice_pages / (end.before ? 2 : 1);
   const uint64_t pages = std::min({order_.pages_left, most, owned->branch.summary.pages});
   const auto other = tree::key_pages_away(leadership_.nodes(), owned->branch, end, pages);
-  if (!other) return true;
+  if (!other) return order_.awaits_node = true;
   const std::string key(end.key);
   const KeyRange slice = end.before ? KeyRange{*other, key} : KeyRange{key, *other};
 
+  if (order_.empties) return mover_.begin(slice, order_.target, {.lent = owned->lent});
   const float share = meter_.share_within(slice);
   if (share * static_cast<float>(leadership_.group().pages()) > static_cast<float>(pages) ||
       share * meter_.last_round().work > balance::kNegligibleWork) {

@@ -2,7 +2,8 @@
 // of disks (balance/data_balancer.h).
 //
 // Any pages will do, so it gives those that cost callers least: slice by slice from the ends of its
-// largest branches, and none that has more than its share of the traffic.
+// largest branches, and none that has more than its share of the traffic. A retiring group gives
+// those too.
 #pragma once
 
 #include <string>
@@ -30,9 +31,11 @@ class OrderFollower {
     uint64_t serial = 0;
     GroupId target = kTopGroup;
     uint64_t pages_left = 0;
+    bool empties = false;
     // The last slice, so that the target can join the next to it.
     std::optional<KeyRange> last_slice;
     Instant next_slice_at{};
+    bool awaits_node = false;
   };
 
   void give_slice();

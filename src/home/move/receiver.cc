@@ -6,6 +6,7 @@
 #include "base/probes.h"
 #include "group/slice.h"
 #include "home/move/moved_holds.h"
+#include "home/move/retiring.h"
 
 namespace roamtree::home {
 namespace {
@@ -30,6 +31,7 @@ void Receiver::receive(PeerId from, pb::MoveMessage& message) {
   if (leadership_.group().is_frozen()) return;
   if (leadership_.group().id() == kTopGroup) {
     if (message.has_record()) record(path, message.record());
+    if (message.has_fate()) tell_fate(path, message.fate());
   } else if (message.has_ask()) {
     answer(path).set_agree(agrees_to(message.ask()));
   } else if (message.has_offer()) {
@@ -58,6 +60,7 @@ void Receiver::turn() {
 
 bool Receiver::agrees_to(const pb::Burden& burden) {
   if (!leadership_.replica().is_warm()) return false;
+  if (is_retiring(leadership_.group(), move_channel_.directory())) return false;
   if (commits_on_one_disk() || !leadership_.replica().voters_without_room().empty()) return false;
   const auto ahead_ms = static_cast<int64_t>(leadership_.time_ms() - burden.source_time_ms());
   if (ahead_ms > kMostDisagreementMs) {
@@ -151,6 +154,16 @@ void Receiver::record(const ReturnPath& path, const pb::Route& route) {
   pb::Command command;
   *command.mutable_route() = route;
   if (const auto index = leadership_.propose(command)) recordings_[*index] = {path, route};
+}
+
+void Receiver::tell_fate(const ReturnPath& path, const pb::MoveFate& move) {
+  const auto kind = fate_of(move, leadership_.group(), leadership_.nodes());
+  if (!kind) return;
+  pb::MoveMessage& message = answer(path);
+  *message.mutable_fate() = move;
+  message.mutable_fate()->set_kind(*kind);
+  // No source has sent such a move, so its history check stops it.
+  if (*kind == pb::MoveFate::FORGOTTEN) message.set_last_received(UINT64_MAX);
 }
 
 pb::MoveMessage& Receiver::answer(const ReturnPath& path) {

@@ -48,6 +48,7 @@ class Receiver {
   bool adopt_holds(Offer& offer);
   void adopt(const ReturnPath& path, pb::Slice& slice, bool refuses);
   void record(const ReturnPath& path, const pb::Route& route);
+  void tell_fate(const ReturnPath& path, const pb::MoveFate& move);
   pb::MoveMessage& answer(const ReturnPath& path);
 
   Leadership& leadership_;

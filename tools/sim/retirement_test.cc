@@ -1,0 +1,179 @@
+// Groups retire when a cluster shrinks (balance/retirement.h). Whatever still names one afterwards
+// must neither wait for it nor go wrong.
+#include <gtest/gtest.h>
+
+#include "sim/testing.h"
+
+namespace roamtree::sim {
+namespace {
+
+// Two sets of three servers. Group 1 is on `stayers`, and `doomed` retires when the others go.
+class Retirement : public testing::Test {
+ protected:
+  using Servers = std::vector<SimulatedServer*>;
+
+  static ClusterSettings settings() {
+    ClusterSettings settings{.servers = 6};
+    settings.server.control_plane.placement.groups_per_server = 1;
+    settings.server.home.tidy_interval = 500ms;
+    return settings;
+  }
+
+  void SetUp() override {
+    found(cluster);
+    for (SimulatedServer& server : cluster.servers()) {
+      (names(cluster.listing_of(kFirstGroup), server.id()) ? stayers : leavers).push_back(&server);
+    }
+    for (const GroupId group : cluster.data_groups()) {
+      if (names(cluster.listing_of(group), leavers[0]->id())) doomed = group;
+    }
+    // Neither side of the cut is small enough to be joined to the other.
+    for (const char* key : {"aisle", "seat map", "stage"}) {
+      ASSERT_TRUE(alice.put(key, std::string(2000, 'v')).ok());
+    }
+  }
+
+  void move_seats() {
+    ASSERT_EQ(cluster.move(seats, doomed), "");
+    cluster.wait(1s);
+  }
+  void shrink() {
+    for (SimulatedServer* server : leavers) ASSERT_EQ(cluster.drain(*server), "");
+    cluster.wait(10s);
+    ASSERT_EQ(cluster.data_groups().size(), 3);
+    ASSERT_EQ(balance::find_group(cluster.directory(), doomed), nullptr);
+  }
+  Trap& lose_outcomes() {
+    return cluster.intercept([target = doomed](const Message& message) {
+      return message.move().has_outcome() && GroupId{message.move().sender().group()} == target;
+    });
+  }
+  void back_up(const Servers& servers) {
+    for (SimulatedServer* server : servers) backups[server] = server->drive;
+  }
+  void restore(const Servers& servers) {
+    for (SimulatedServer* server : servers) server->cut_power();
+    for (SimulatedServer* server : servers) {
+      server->drive = backups.at(server);
+      server->start();
+    }
+  }
+
+  const KeyRange seats{"seat", "seau"};
+  Cluster cluster{settings()};
+  SimulatedClient& alice = cluster.add_client();
+  SimulatedClient& bob = cluster.add_client();
+  Servers stayers;
+  Servers leavers;
+  GroupId doomed{};
+  std::map<SimulatedServer*, store::Drive> backups;
+};
+
+TEST_F(Retirement, KeepsRowsHoldsAndRetryRecords) {
+  move_seats();
+  const WriteOptions once{.request_id = cluster.new_request_id()};
+  ASSERT_TRUE(alice.insert("seat 1", "alice", once).ok());
+  ASSERT_TRUE(alice.insert("seat 2", "alice", {.ttl = 5min}).ok());
+  ASSERT_TRUE(bob.put("seat 1", "bob").ok());
+  shrink();
+  for (SimulatedServer* server : leavers) {
+    EXPECT_TRUE(server->drive.stores.empty());
+    server->cut_power();
+  }
+  EXPECT_TRUE(alice.insert("seat 1", "alice", once).ok());
+  EXPECT_EQ(bob.get("seat 1").value, "bob");
+  EXPECT_EQ(bob.insert("seat 2", "bob").outcome, Outcome::kNo);
+  expect_all_to_be_well(cluster);
+}
+
+TEST_F(Retirement, ARouteToARetiredGroupCostsNoRetry) {
+  move_seats();
+  for (const Policy policy : {Policy::kFetch, Policy::kShip, Policy::kRoute})
+    cluster.add_client(policy);
+  for (SimulatedClient& client : cluster.clients()) ASSERT_TRUE(client.get("seat map").ok());
+  shrink();
+  for (SimulatedClient& client : cluster.clients()) {
+    const uint64_t retries = client.engine().counters().retries;
+    EXPECT_TRUE(client.put("seat 1", "taken").ok());
+    EXPECT_LE(client.engine().counters().retries - retries,
+              client.settings.options.policy == Policy::kFetch ? 1 : 0);
+  }
+  expect_all_to_be_well(cluster);
+}
+
+TEST_F(Retirement, ASourceThatMissedTheAdoptionDropsItsSlice) {
+  ASSERT_TRUE(bob.get("seat map").ok());
+  const Trap& outcomes = lose_outcomes();
+  ASSERT_TRUE(cluster.begin_move(seats, doomed));
+  ASSERT_TRUE(cluster.wait_for(outcomes));
+  shrink();
+  EXPECT_TRUE(cluster.add_client().insert("seat 1", "carol").ok());
+  EXPECT_EQ(bob.insert("seat 1", "bob").outcome, Outcome::kNo);
+  expect_all_to_be_well(cluster);
+}
+
+TEST_F(Retirement, ASourceWhoseOffersWereLostTakesItsSliceBack) {
+  const Trap& offers = cluster.intercept([&](const Message& message) {
+    return is_offer(message) && GroupId{message.move().to_group()} == doomed;
+  });
+  ASSERT_TRUE(cluster.begin_move(seats, doomed));
+  ASSERT_TRUE(cluster.wait_for(offers));
+  shrink();
+  EXPECT_TRUE(bob.get("seat map").ok());
+  expect_all_to_be_well(cluster);
+}
+
+TEST_F(Retirement, ASourceRestoredFromTheMiddleOfItsMoveDropsItsSlice) {
+  ASSERT_TRUE(bob.get("seat map").ok());
+  Trap& outcomes = lose_outcomes();
+  ASSERT_TRUE(cluster.begin_move(seats, doomed));
+  ASSERT_TRUE(cluster.wait_for(outcomes));
+  Trap& fates = cluster.intercept([](const Message& message) { return message.move().has_fate(); });
+  shrink();
+  back_up(stayers);
+  fates.disarm();
+  cluster.wait(2s);
+  restore(stayers);
+  EXPECT_TRUE(cluster.add_client().insert("seat 1", "carol").ok());
+  EXPECT_EQ(bob.insert("seat 1", "bob").outcome, Outcome::kNo);
+  expect_all_to_be_well(cluster);
+}
+
+TEST_F(Retirement, OldDisksThatBringAGroupBackServeNothingAndAreSetAside) {
+  move_seats();
+  ASSERT_TRUE(bob.get("seat map").ok());
+  back_up(leavers);
+  cluster.isolate({&bob.host()});
+  shrink();
+  ASSERT_TRUE(alice.insert("seat 1", "alice").ok());
+
+  cluster.heal();
+  cluster.isolate({&bob.host(), &leavers[0]->host(), &leavers[1]->host(), &leavers[2]->host()});
+  restore(leavers);
+  cluster.wait(5s);
+  EXPECT_FALSE(bob.insert("seat 1", "bob").ok());
+  cluster.heal();
+  cluster.wait(20s);
+  EXPECT_EQ(bob.get("seat 1").value, "alice");
+  for (SimulatedServer* server : leavers) {
+    EXPECT_FALSE(server->drive.stores.contains(doomed));
+    EXPECT_FALSE(server->drive.orphans.empty());
+  }
+  expect_all_to_be_well(cluster);
+}
+
+TEST_F(Retirement, ARescueAfterwardsLosesNothing) {
+  move_seats();
+  shrink();
+  stayers[0]->cut_power();
+  stayers[1]->cut_power();
+  cluster.wait(5s);
+  const admin::AdminResult rescued =
+      cluster.rescue({{stayers[0]->address(), stayers[1]->address()}, /*accept_data_loss=*/true});
+  ASSERT_EQ(rescued.outcome, Outcome::kDone) << rescued.message;
+  EXPECT_TRUE(bob.get("seat map").ok());
+  EXPECT_EQ(cluster.check_history(), "");
+}
+
+}  // namespace
+}  // namespace roamtree::sim
