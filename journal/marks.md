@@ -1,10 +1,10 @@
 # Marks: one instant of the whole index, with no clock and no pause
 
-**Decided, and not built.** A *mark* is a numbered cut through the logs of all groups. Group 0's home *arms* every group, and then *flips*, in memory: that is the instant.
-An armed home asks whether the flip has happened before it proposes anything that changes rows or owners, and logs the mark at the first *yes*.
+A *mark* is a numbered cut through the logs of all groups. Group 0's home *arms* every group, and then *flips*, in memory: that is the instant.
+An armed home asks whether the flip has happened before it proposes a write or a decision, and logs the mark at the first *yes*.
 The mark counts once group 0 has logged that every group logged it, and that no group was added meanwhile.
-Batches and moves need no rule of their own for the cut to be right. They carry a mark's number only so that the stream of changes can label them.
-[A model](../tools/model/marks.cc) checks the cut in 1.6 million states, with elections, a move and a batch, and fails without any one of nine rules. It does not cover the stream.
+A slice carries its source's last mark, which its target passes as it adopts it. A batch carries a label only for the stream of changes.
+[A model](../tools/model/marks.cc) checks the cut with elections, a move and a batch, and fails without any one of nine rules. It does not cover the stream.
 
 ## The problem
 
@@ -42,7 +42,15 @@ All but the last were judged by argument.
 **Why it is right.** An entry after a mark was proposed after the flip. An entry before one is of work that arrived before the flip, since it heard *no*, or its group was not yet armed.
 So if x ended before y began, and y is in the cut, then x ended before the flip, and is in the cut too.
 
-The hook is one place: `Leadership::propose`, behind `takes_proposals`. Every part of a home already waits on that.
+## What changed when it was built
+
+The sections around this one are the design. [The coordinator's header](../src/home/marks/mark_coordinator.h) tells what was built.
+
+- **The hook could not be `Leadership::propose`.** A proposal does not know when its work arrived. So a write takes a ticket as it enters its home, and a decision once it has its intents.
+- **Seals, adoptions and expiries do not ask.** A slice had to carry its source's last mark anyway, or a new group would have labelled its changes 1. Passing that mark at the adoption is then the cut, and saves a move two round trips. The model was changed to match.
+- **The coordinator does not ask who is down.** After a failed mark it arms the groups that lagged first, and the others only once those have answered. That also covers a group that is up and cannot be reached.
+- **Questions travel as the messages of moves do,** one for each home. They share packets, and go round a cut link through the other members of group 0.
+- **A mark that meets a shift of holds is void.** Shifts are rare and short, and noting where one had got to would have been a second format of rows.
 
 ## What turned out not to be needed
 

@@ -45,6 +45,7 @@ def test_an_unsound_or_foreign_folder_changes_nothing(new_cluster, tmp_path):
     names = sorted((tmp_path / "ours").iterdir())
     assert_one_sentence(other("backup", tmp_path / "ours", "--follow", expect=BAD_INPUT), "another cluster")
     assert_one_sentence(cluster("backup", tmp_path / "ours", "--follow", "--to", "m", expect=BAD_INPUT), "range")
+    assert_one_sentence(cluster("restore", tmp_path / "ours", "--follow", "--replace", expect=BAD_INPUT), "its own")
     assert sorted((tmp_path / "ours").iterdir()) == names
     assert "sound, and holds 1 rows" in roamtree("restore", tmp_path / "ours", "--dry-run").stdout
 
@@ -116,6 +117,8 @@ def test_a_standby_follows_and_takes_over(new_cluster, tmp_path):
         main("put", "b", "held", "--ttl", 6)
         main("put", "a", "sold")
         follower.catch_up()
+        follower.process.terminate()
+        assert follower.process.wait(TIMEOUT_S) == DONE and not [*tmp_path.glob("*partial*")]
     wait_until(lambda: main("get", "b", expect=None).returncode == NO)
     main.kill(0, 1, 2)
 

@@ -4,6 +4,8 @@
 #include <iterator>
 #include <utility>
 
+#include "client/call.h"
+
 namespace roamtree::backup {
 namespace {
 
@@ -11,6 +13,10 @@ namespace {
 constexpr size_t kPatchBytes = 32 << 10;
 
 }  // namespace
+
+Row copy_of(const tree::Row& row) {
+  return {std::string(row.key), std::string(row.value), client::expires_at(row.expiry)};
+}
 
 bool is_well_formed(const pb::Patch& patch) {
   std::string last_key;

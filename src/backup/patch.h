@@ -11,6 +11,7 @@
 
 #include "base/key_ranges.h"
 #include "proto/backup.pb.h"
+#include "roamtree/client.h"
 #include "tree/rows.h"
 
 namespace roamtree::backup {
@@ -18,6 +19,7 @@ namespace roamtree::backup {
 // The expiry time of a row that stands for an erased key.
 inline constexpr uint64_t kErased = 1;
 
+Row copy_of(const tree::Row& row);
 // Whether a patch from outside is safe to apply.
 bool is_well_formed(const pb::Patch& patch);
 

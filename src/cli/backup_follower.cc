@@ -115,6 +115,7 @@ class Follower {
   ~Follower() { is_stop_requested = true; }
 
   void run() {
+    catch_stop_requests();
     while (!is_stop_requested) {
       for (const pb::BackupBlock& block : runner_.run()) {
         block.has_instant() ? store(block.instant()) : file_->add(block);

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "cli/eraser.h"
-#include "client/call.h"
 
 namespace roamtree::cli {
 namespace {
@@ -14,25 +13,26 @@ namespace {
 constexpr size_t kRowsPerLoad = 256;
 constexpr size_t kLoadsInFlight = 32;
 
-void require(const Result& result) {
-  if (!result.ok()) throw Failure(result.outcome, result.message);
-}
-
 // No key may be given twice.
+//
+// A load skips a hold that has ended, and so leaves the row that the hold had replaced. It does not
+// say which it has skipped. So all its holds are then *doubtful*, and are erased and loaded again.
 class ChangeLoader {
  public:
   explicit ChangeLoader(Client& client) : client_(client), eraser_(client) {}
 
-  void add(const tree::Row& row) {
-    if (row.expiry == backup::kErased) return eraser_.erase(std::string(row.key));
-    rows_.push_back({std::string(row.key), std::string(row.value), client::expires_at(row.expiry)});
-    if (rows_.size() == kRowsPerLoad) send();
+  void erase(std::string key) { eraser_.erase(std::move(key)); }
+
+  void put(Row row) {
+    if (row.expires_at) holds_.push_back(row);
+    add(std::move(row));
+    if (doubtful_.size() >= kRowsPerLoad * kLoadsInFlight) reload_doubtful();
   }
 
   void finish() {
-    if (!rows_.empty()) send();
-    while (!loads_.empty()) await_oldest();
-    eraser_.finish();
+    await_all();
+    reload_doubtful();
+    await_all();
   }
 
  private:
@@ -41,43 +41,63 @@ class ChangeLoader {
     std::future<Result> result;
   };
 
-  void send() {
-    if (loads_.size() == kLoadsInFlight) await_oldest();
-    Load& load = loads_.emplace_back();
-    for (const Row& row : rows_) {
-      if (row.expires_at) load.holds.push_back(row);
-    }
-    client_.load(std::exchange(rows_, {}), {}, fulfilling(load.result));
+  void add(Row row) {
+    rows_.push_back(std::move(row));
+    if (rows_.size() == kRowsPerLoad) send();
   }
 
-  // A load skips a hold that has ended, and so leaves the row that the hold had replaced. It does
-  // not say which it has skipped.
+  void send() {
+    if (loads_.size() == kLoadsInFlight) await_oldest();
+    loads_.push_back({.holds = std::exchange(holds_, {})});
+    client_.load(std::exchange(rows_, {}), {}, fulfilling(loads_.back().result));
+  }
+
   void await_oldest() {
-    Load load = std::move(loads_.front());
+    const Result result = loads_.front().result.get();
+    if (!result.ok()) throw Failure(result.outcome, result.message);
+    if (result.ended_rows != 0)
+      std::ranges::move(loads_.front().holds, std::back_inserter(doubtful_));
     loads_.pop_front();
-    const Result result = load.result.get();
-    require(result);
-    if (result.ended_rows == 0) return;
-    for (const Row& hold : load.holds) eraser_.erase(hold.key);
+  }
+
+  void await_all() {
+    if (!rows_.empty()) send();
+    while (!loads_.empty()) await_oldest();
+  }
+
+  void reload_doubtful() {
+    for (const Row& hold : doubtful_) eraser_.erase(hold.key);
     eraser_.finish();
-    require(client_.load(std::move(load.holds)));
+    for (Row& hold : std::exchange(doubtful_, {})) add(std::move(hold));
   }
 
   Client& client_;
   Eraser eraser_;
+  // The rows of the next load, and those of them that could become doubtful.
   std::vector<Row> rows_;
+  std::vector<Row> holds_;
   std::deque<Load> loads_;
+  std::vector<Row> doubtful_;
 };
 
 }  // namespace
 
 void load_changes(Client& client, CheckedBackup& changes, const KeyRange& range) {
   try {
-    for (const KeyRange& cleared : intersection_of(changes.cleared(), {range})) {
-      require(client.erase_range(cleared.low, cleared.high));
-    }
     ChangeLoader loader(client);
-    for (auto reading = changes.read(range); const auto row = reading.next();) loader.add(*row);
+    // Most rows of a range that was copied afresh are as they were.
+    const KeyRanges cleared = intersection_of(changes.cleared(), {range});
+    for (const KeyRange& part : cleared) {
+      changes.compare(client, part, [&](const Row* present, const Row* saved) {
+        if (saved == nullptr) return loader.erase(present->key);
+        if (present == nullptr || *present != *saved) loader.put(*saved);
+      });
+    }
+    for (auto reading = changes.read(range); const std::optional<tree::Row> row = reading.next();) {
+      if (contains_key(cleared, row->key)) continue;
+      row->expiry == backup::kErased ? loader.erase(std::string(row->key))
+                                     : loader.put(backup::copy_of(*row));
+    }
     loader.finish();
   } catch (const Failure& failure) {
     throw Failure(Outcome::kUnknown,

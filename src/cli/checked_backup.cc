@@ -6,7 +6,7 @@
 
 #include "admin/ownership_check.h"
 #include "cli/failure.h"
-#include "client/call.h"
+#include "cli/records.h"
 
 namespace roamtree::cli {
 
@@ -81,14 +81,29 @@ KeyRange CheckedBackup::clip(const KeyRange& wanted) const {
 }
 
 RowSource CheckedBackup::rows(const KeyRange& range) {
-  return [reading =
-              std::make_shared<backup::Overlay::Reading>(read(range))]() -> std::optional<Row> {
-    while (const std::optional<tree::Row> row = reading->next()) {
-      if (row->expiry == backup::kErased) continue;
-      return Row{std::string(row->key), std::string(row->value), client::expires_at(row->expiry)};
-    }
-    return std::nullopt;
-  };
+  return
+      [reading = std::make_shared<backup::Overlay::Reading>(read(range))]() -> std::optional<Row> {
+        while (const std::optional<tree::Row> row = reading->next()) {
+          if (row->expiry == backup::kErased) continue;
+          return backup::copy_of(*row);
+        }
+        return std::nullopt;
+      };
+}
+
+void CheckedBackup::compare(Client& client, const KeyRange& range, const Visitor& visit) {
+  ProgressLine progress;
+  uint64_t count = 0;
+  const RowSource next_saved = rows(range);
+  std::optional<Row> saved = next_saved();
+  for_each_row(client, {.from = range.low, .to = range.high}, [&](const Row& present) {
+    for (; saved && saved->key < present.key; saved = next_saved()) visit(nullptr, &*saved);
+    const bool is_saved = saved && saved->key == present.key;
+    visit(&present, is_saved ? &*saved : nullptr);
+    if (is_saved) saved = next_saved();
+    if (++count % kRowsPerProgress == 0) progress.show(fmt::format("Compared {} rows", count));
+  });
+  for (; saved; saved = next_saved()) visit(nullptr, &*saved);
 }
 
 backup::Overlay::Reading CheckedBackup::read(const KeyRange& range) {

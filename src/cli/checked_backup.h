@@ -34,6 +34,10 @@ class CheckedBackup {
   // The part of `wanted` that was backed up. Throws a Failure if there is none.
   KeyRange clip(const KeyRange& wanted) const;
   RowSource rows(const KeyRange& range);
+  // Visits, in order, each key of the range that the index or the backup holds. The row of
+  // whichever does not hold it is null.
+  using Visitor = std::function<void(const Row* present, const Row* saved)>;
+  void compare(Client& client, const KeyRange& range, const Visitor& visit);
   // These two also tell what was erased, for files that hold only changes.
   backup::Overlay::Reading read(const KeyRange& range);
   KeyRanges cleared() const { return overlay_.cleared(); }

@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <filesystem>
 #include <memory>
+#include <thread>
 
 #include "base/serialize.h"
 #include "cli/backup_folder.h"
 #include "cli/checked_backup.h"
 #include "cli/eraser.h"
 #include "cli/failure.h"
-#include "cli/records.h"
 #include "cli/standby.h"
 #include "cli/stop_request.h"
 #include "cli/terminal.h"
@@ -110,22 +110,7 @@ class Restore {
             fmt::format("The restore stopped part of the way, so run it again: {}", cause)};
   }
 
-  // Visits, in order, each key of the range that the index or the backup holds. The row of
-  // whichever does not hold it is null.
-  void compare(const std::function<void(const Row* present, const Row* saved)>& visit) {
-    ProgressLine progress;
-    uint64_t count = 0;
-    const RowSource next_saved = backup_.rows(range_);
-    std::optional<Row> saved = next_saved();
-    for_each_row(client_, {.from = range_.low, .to = range_.high}, [&](const Row& present) {
-      for (; saved && saved->key < present.key; saved = next_saved()) visit(nullptr, &*saved);
-      const bool is_saved = saved && saved->key == present.key;
-      visit(&present, is_saved ? &*saved : nullptr);
-      if (is_saved) saved = next_saved();
-      if (++count % kRowsPerProgress == 0) progress.show(fmt::format("Compared {} rows", count));
-    });
-    for (; saved; saved = next_saved()) visit(nullptr, &*saved);
-  }
+  void compare(const CheckedBackup::Visitor& visit) { backup_.compare(client_, range_, visit); }
 
   Result tell_branches(pb::DateSet dates, bool has_finished) {
     pb::Restore& restore = *dates.mutable_restore();
@@ -226,12 +211,24 @@ uint64_t choose_instant(Client& client, const RestoreRequest& request, const Bac
   return folder.latest();
 }
 
+void wait_for_an_instant(const std::string& folder) {
+  ProgressLine progress(/*log_period=*/1min);
+  while (BackupFolder(folder).empty()) {
+    progress.show("Waiting for the folder's first instant");
+    std::this_thread::sleep_for(200ms);
+  }
+}
+
 void restore_folder(Client& client, const RestoreRequest& request) {
+  if (request.follow) wait_for_an_instant(request.path);
   const BackupFolder folder(request.path);
   std::optional<pb::Standby> standby = find_standby(client, /*must_know=*/request.follow);
   const bool is_fed_from_it = standby && standby->series() == folder.header().series();
-  if (request.follow) catch_stop_requests();
-  if (!is_fed_from_it || request.replace || request.at_ms) {
+  if (request.follow) {
+    require_another_cluster(client, folder.header());
+    catch_stop_requests();
+  }
+  if (!is_fed_from_it || request.replace || request.only_absent || request.at_ms) {
     const auto backup = folder.check(choose_instant(client, request, folder));
     const KeyRange range = backup->clip(request.range());
     const bool is_over_standby = standby && range.overlaps({standby->low(), standby->high()});

@@ -39,7 +39,8 @@ void change_record(Client& client, const pb::Standby* from, const pb::Standby* t
   const pb::Standby now = ask_group_0(client, change, /*must_know=*/true).value_or(pb::Standby());
   if (serialize(now) == serialize(change.to())) return;
   throw bad_input(
-      "Another restore has fed this standby, or has taken over; run only one at a time.");
+      "Another restore has fed this standby or has taken over, or a rescue has ended it; see "
+      "`roamtree status`.");
 }
 
 class Feeder {
@@ -159,6 +160,16 @@ class Feeder {
 std::optional<pb::Standby> find_standby(Client& client, bool must_know) {
   if (const Result ping = client.ping(); !ping.ok()) throw Failure(ping.outcome, ping.message);
   return ask_group_0(client, {}, must_know);
+}
+
+void require_another_cluster(Client& client, const pb::BackupHeader& header) {
+  uint64_t own = 0;
+  RequestDates::on_engine(client, [&](client::Engine& engine, const Client::Callback& done) {
+    own = engine.directory().get().cluster();
+    done({});
+  });
+  if (own != header.cluster()) return;
+  throw bad_input("A cluster cannot be its own standby; give --cluster the standby's addresses.");
 }
 
 pb::Standby begin_standby(Client& client, const CheckedBackup& backup, const KeyRange& range) {

@@ -5,6 +5,7 @@
 // somebody else has changed it. Changes are whole rows, so applying them again does no harm.
 // Whoever comes next therefore applies all that follows the first of those instants, up to the
 // second at least. To *take over* is to do that once more, and to drop the record.
+// A rescue drops it too, since it may lose changes that had been applied.
 //
 // Each function's client must have its own thread.
 #pragma once
@@ -20,6 +21,8 @@ namespace roamtree::cli {
 // The cluster's record, if it is a standby. Below the feature level kMarks it cannot be one, which
 // with `must_know` is a Failure.
 std::optional<pb::Standby> find_standby(Client& client, bool must_know);
+// Throws a Failure if the backup is of the client's own cluster, which has answered.
+void require_another_cluster(Client& client, const pb::BackupHeader& header);
 // Records that this range now holds the backup's instant.
 pb::Standby begin_standby(Client& client, const CheckedBackup& backup, const KeyRange& range);
 // Drops the record if it is about any of these keys.

@@ -436,6 +436,7 @@ bool Group::take_rescue_step(const pb::Rescue& step, tree::Edit& edit) {
   stream_.end_subscriptions();
   rescue_.set_era(std::max(rescue_.era(), step.era()));
   rescue_.set_frozen(!step.has_settle());
+  marks_.end_standby();
   if (step.has_settle()) rescue_.set_went_back(false);
   if (!step.has_freeze()) rescue_.set_revived(step.has_revive());
   if (step.has_revive()) time_.drop_anchors();

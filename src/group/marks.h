@@ -35,6 +35,9 @@ class Marks {
   };
   void apply(const pb::MarkStep& step, const Circumstances& circumstances);
   bool applies(const pb::StandbyChange& change) const;
+  void end_standby() {
+    if (record().has_standby()) state_.mutable_record()->clear_standby();
+  }
   // Passes a mark unless that has been done. It is void here unless the group is armed for it, and
   // `may_cut` is true.
   void pass(uint64_t mark, bool may_cut);

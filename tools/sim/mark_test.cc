@@ -1,4 +1,6 @@
 // Stories of marks, each of which is one instant of the index (home/marks/mark_coordinator.h).
+#include "backup/capture.h"
+#include "backup/overlay.h"
 #include "sim/atomic_story.h"
 
 namespace roamtree::sim {
@@ -122,6 +124,95 @@ TEST_F(MarkStory, AGroupThatIsAwayKeepsNoOtherArmed) {
   EXPECT_EQ(standing_of(groups[0]).armed(), 0);
   arming.disarm();
   EXPECT_GT(end_mark(begin_mark()).number, 2);
+}
+
+TEST_F(MarkStory, OnlyOneFeederChangesAStandbysRecord) {
+  pb::StandbyChange first;
+  first.mutable_to()->set_number(1);
+  pb::StandbyChange rival;
+  rival.mutable_to()->set_number(2);
+  for (const pb::StandbyChange& change : {first, rival, pb::StandbyChange()}) {
+    EXPECT_EQ(end(begin(alice, &client::Engine::change_standby, change)).value,
+              first.to().SerializeAsString());
+  }
+}
+
+// A backup has copied the empty index, and its mark is kept from flipping.
+class BackupStory : public MarkStory {
+ protected:
+  void SetUp() override {
+    MarkStory::SetUp();
+    ASSERT_TRUE(run({S::get(keys[0]), S::get(keys[1])}).ok());
+    cluster.wait(1s);
+    arming_ = &hold_arming_of(groups[1]);
+    bob.host().post([this] {
+      capture_ = std::make_unique<backup::Capture>(bob.engine(), client::StreamPlace(KeyRange()),
+                                                   std::nullopt);
+    });
+    ASSERT_TRUE(cluster.wait_for(*arming_));
+    cluster.wait(30ms);
+  }
+
+  void flip() {
+    arming_->release();
+    ASSERT_TRUE(
+        cluster.wait_for(cluster.intercept([this, is_first = true](const Message& message) mutable {
+          return message.move().mark().standing().has_cut() &&
+                 GroupId{message.move().sender().group()} == groups[1] &&
+                 std::exchange(is_first, false);
+        })));
+  }
+
+  std::vector<std::string> saved_keys() {
+    std::vector<pb::BackupBlock> blocks;
+    EXPECT_TRUE(cluster.wait_until([&] {
+      std::ranges::move(capture_->take_blocks(), std::back_inserter(blocks));
+      return !blocks.empty() && blocks.back().has_instant();
+    }));
+    backup::Overlay overlay;
+    for (const pb::BackupBlock& block : blocks) overlay.add(block.patch());
+    backup::Overlay::Reading reading(overlay, {},
+                                     [&](size_t place) { return blocks[place].patch().rows(); });
+    std::vector<std::string> saved;
+    while (const std::optional<tree::Row> row = reading.next()) saved.emplace_back(row->key);
+    return saved;
+  }
+
+ private:
+  Trap* arming_ = nullptr;
+  std::unique_ptr<backup::Capture> capture_;
+};
+
+TEST_F(BackupStory, HasNoWriteWithoutTheOneBefore) {
+  Trap& news = hold_news_for(groups[0]);
+  flip();
+  ASSERT_TRUE(run({S::put(keys[1], "held")}).ok());
+  ASSERT_TRUE(run({S::put(keys[0], "paid")}).ok());
+  news.release();
+  EXPECT_EQ(saved_keys(), std::vector<std::string>());
+}
+
+TEST_F(BackupStory, HasAllOfABatchThatIsResolvedAfterTheCut) {
+  Trap& resolutions = cluster.intercept(is_resolving);
+  ASSERT_TRUE(run({S::put(keys[0], "paid"), S::put(keys[1], "sold")}).ok());
+  flip();
+  cluster.wait(500ms);
+  resolutions.release();
+  EXPECT_EQ(saved_keys(), keys);
+}
+
+TEST_F(BackupStory, HasNoneOfABatchThatIsPreparedAfterTheCut) {
+  Trap& news = hold_news_for(groups[0]);
+  Trap& prepares = cluster.intercept(is_prepare);
+  Trap& resolutions = cluster.intercept(is_resolving);
+  const Pending& sale = begin(alice, {S::put(keys[0], "paid"), S::put(keys[1], "sold")});
+  ASSERT_TRUE(cluster.wait_for(prepares));
+  flip();
+  prepares.release();
+  EXPECT_TRUE(end(sale).ok());
+  news.release();
+  EXPECT_EQ(saved_keys(), std::vector<std::string>());
+  resolutions.release();
 }
 
 }  // namespace

@@ -32,6 +32,13 @@ void SimulatedBackup::start(const std::vector<std::string>& keys) {
   }
   period_ = random_.between(0s, 1500ms);
   restlessness_ = random_.chance(0.5) ? 0 : random_.fraction() / 300;
+  // Otherwise all the cuts of a mark are within milliseconds, and few writes fall between two.
+  if (random_.chance(0.4)) {
+    cluster_.intercept([this](const Message& message) {
+      const pb::MarkMessage& mark = message.move().mark();
+      return mark.has_answer() && mark.answer().question().term() == 0 && random_.chance(0.5);
+    });
+  }
   cluster_.world().scheduler.after(random_.between(0s, kLongestRest), [this] { tick(); });
 }
 
@@ -96,8 +103,7 @@ void SimulatedBackup::save(const pb::BackupInstant& instant) {
                                    [this](size_t place) { return saved_rows_[place]; });
   while (const std::optional<tree::Row> row = reading.next()) {
     if (row->expiry == backup::kErased) continue;
-    instants_.back().rows.push_back(
-        {std::string(row->key), std::string(row->value), client::expires_at(row->expiry)});
+    instants_.back().rows.push_back(backup::copy_of(*row));
   }
 }
 
