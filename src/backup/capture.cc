@@ -12,23 +12,12 @@ namespace {
 // Longer runs of patches hold a hot key less often, and a restore has fewer to merge.
 const Bound kRunBytes{"bytes in a run of a backup's changes", 32 << 20, /*least=*/1};
 constexpr size_t kMostHeldBytes = size_t{512} << 20;
-// The cluster rests between two marks for less than this.
-constexpr Duration kWaitForAMark = 4s;
+// The cluster may rest for seconds between two marks, and a call that is given up wastes one.
+constexpr Duration kExtraPatience = 4s;
 constexpr Duration kReadingInterval = 100ms;
-// Each query visits its branches in turn.
-constexpr size_t kMostDateQueries = 64;
 
-// Divides the range into parts with about as many known routes each.
-KeyRanges divide(const KeyRange& range, const routing::Routes& routes) {
-  const size_t stride = 1 + routes.all().size() / kMostDateQueries;
-  KeyRanges parts = {range};
-  size_t count = 0;
-  for (const auto& [low, route] : routes.all()) {
-    if (low <= range.low || !range.contains(low) || ++count % stride != 0) continue;
-    parts.back().high = low;
-    parts.push_back({low, range.high});
-  }
-  return parts;
+Duration patience_of(const client::Engine& engine) {
+  return engine.settings().options.timeout + kExtraPatience;
 }
 
 }  // namespace
@@ -37,7 +26,11 @@ Capture::Capture(client::Engine& engine, client::StreamPlace from, std::optional
     : engine_(engine),
       period_(period),
       reader_(engine, std::move(from),
-              {.with_rows = true, .with_retimes = true, .interval = kReadingInterval}, *this) {}
+              {.with_rows = true,
+               .with_retimes = true,
+               .interval = kReadingInterval,
+               .timeout = patience_of(engine)},
+              *this) {}
 
 void Capture::began(const KeyRanges& keys, uint64_t /*last_mark*/, std::string_view packed_rows) {
   pb::Patch patch;
@@ -73,7 +66,7 @@ void Capture::progressed() {
     if (has_rows && engine_.timers().now() >= next_attempt_at_) take_mark();
   } else if (attempt_->mark.number != 0 && attempt_->awaited_dates == 0 &&
              reader_.complete_mark() >= attempt_->mark.number) {
-    reach_instant();
+    find_used_dates();
   }
 }
 
@@ -89,12 +82,13 @@ void Capture::take_mark() {
           {.outcome = Outcome::kRefused, .message = "No instant could be taken: " + mark.problem});
     }
     attempt_->mark = mark;
-    find_used_dates();
+    progressed();
   };
-  engine_.take_mark(engine_.settings().options.timeout + kWaitForAMark, done);
+  engine_.take_mark(patience_of(engine_), done);
 }
 
-// After the mark, so that they cover every write in it.
+// One key stands for each leg. Its owner has all the dates that the leg's group had after the mark,
+// since a slice takes those along.
 void Capture::find_used_dates() {
   const auto done = [this, attempt = std::weak_ptr(attempt_)](const Result& result) {
     if (attempt.expired()) return;
@@ -104,12 +98,15 @@ void Capture::find_used_dates() {
       return failed(result);
     }
     attempt_->used_dates.add(group::DateSet(dates, kMaxDateIntervals), kMaxDateIntervals);
-    attempt_->awaited_dates--;
-    progressed();
+    if (--attempt_->awaited_dates == 0) reach_instant();
   };
-  for (const KeyRange& part : divide(reader_.place().range(), engine_.routes())) {
-    attempt_->awaited_dates++;
-    engine_.find_used_dates(part, done);
+  for (const auto& [group, legs] : reader_.place().legs()) {
+    for (const client::Leg& leg : legs) {
+      if (leg.keys.empty()) continue;
+      attempt_->awaited_dates++;
+      const std::string& key = leg.keys.front().low;
+      engine_.start(client::used_dates_call({key, successor_of(key)}, done), patience_of(engine_));
+    }
   }
 }
 

@@ -30,9 +30,12 @@ class Pipeline {
  public:
   Pipeline(Client& client, bool if_absent) : client_(client), if_absent_(if_absent) {}
 
-  void send(std::vector<Row> rows) {
+  // Without `may_repeat`, no other batch has any of these keys.
+  void send(std::vector<Row> rows, bool may_repeat) {
     Batch batch{.rows = rows.size()};
-    for (const Row& row : rows) batch.key_hashes.insert(std::hash<std::string>()(row.key));
+    if (may_repeat) {
+      for (const Row& row : rows) batch.key_hashes.insert(std::hash<std::string>()(row.key));
+    }
     while (in_flight_.size() >= kBatchesInFlight || may_overtake(batch)) await_oldest();
 
     const auto promise = std::make_shared<std::promise<Result>>();
@@ -163,7 +166,7 @@ Stored store_rows(Client& client, const RowSource& next_row, bool if_absent) {
     }
   };
   for (auto rows = next_batch(); !rows.empty(); rows = next_batch()) {
-    pipeline.send(std::move(rows));
+    pipeline.send(std::move(rows), /*may_repeat=*/false);
     progress.show(fmt::format("Stored {} rows", pipeline.answered()));
   }
   pipeline.finish();
@@ -224,7 +227,7 @@ Stored CheckedFile::store(Client& client) {
   Pipeline pipeline(client, /*if_absent=*/false);
   const BatchSource next_batch = read_again();
   for (auto rows = next_batch(); !rows.empty(); rows = next_batch()) {
-    pipeline.send(std::move(rows));
+    pipeline.send(std::move(rows), /*may_repeat=*/true);
     progress.show(fmt::format("Stored {} of {} rows", pipeline.answered(), rows_));
   }
   pipeline.finish();

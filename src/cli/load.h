@@ -29,7 +29,8 @@ struct Stored {
   uint64_t kept_keys = 0;
 };
 
-// With `if_absent`, a key that holds something keeps it. `client` must have its own thread.
+// No key may come twice. With `if_absent`, a key that holds something keeps it. `client` must have
+// its own thread.
 Stored store_rows(Client& client, const RowSource& next_row, bool if_absent);
 
 // A file without a name, so that it is gone however the command ends.

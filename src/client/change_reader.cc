@@ -12,8 +12,13 @@ namespace {
 
 using Kind = walk::Change::Kind;
 
-// Each answer may bring a window of rows.
-constexpr size_t kMostBeginningsAtOnce = 16;
+// Each answer may bring a window of rows, and lengthens a turn of its server. So most servers are
+// left alone at any time (journal/backups-of-one-instant.md).
+size_t most_beginnings_at_once(const routing::Directory& directory, bool with_rows) {
+  constexpr size_t kLeast = 4;
+  constexpr size_t kMost = 16;
+  return with_rows ? std::clamp(directory.servers().size() / 3, kLeast, kMost) : kMost;
+}
 
 // A beginning has the top group, and is routed by its key. If a home does not have a cursor, each
 // member of its group is asked in turn.
@@ -125,7 +130,9 @@ void ChangeReader::begin_more() {
 }
 
 bool ChangeReader::begin_at(const std::string& key, const std::string& high) {
-  if (beginning_.size() >= kMostBeginningsAtOnce) return false;
+  if (beginning_.size() >= most_beginnings_at_once(engine_.directory(), options_.with_rows)) {
+    return false;
+  }
   const std::optional<routing::Owner> owner = engine_.routes().find(Position{key});
   const GroupId likely = owner ? owner->group : kTopGroup;
   if (!beginning_.insert(likely).second) return true;
@@ -141,7 +148,8 @@ bool ChangeReader::begin_at(const std::string& key, const std::string& high) {
     begin_more();
   };
   engine_.start(
-      std::make_unique<ChangeCall>(kTopGroup, key, request, engine_.directory(), alive_, done), {});
+      std::make_unique<ChangeCall>(kTopGroup, key, request, engine_.directory(), alive_, done),
+      options_.timeout);
   return true;
 }
 
@@ -181,7 +189,7 @@ void ChangeReader::read(GroupId group) {
   engine_.start(std::make_unique<ChangeCall>(
                     group, next.leg->keys.front().low, request, engine_.directory(), alive_,
                     std::bind_front(&ChangeReader::take_answer, this, group, std::ref(*next.leg))),
-                {});
+                options_.timeout);
 }
 
 void ChangeReader::take_answer(GroupId group, Leg& leg, const Result& result,

@@ -47,6 +47,8 @@ class ChangeReader {
     bool with_retimes = false;
     // How often each group is asked.
     Duration interval = 250ms;
+    // For each request.
+    Timeout timeout;
   };
 
   // No method is called from the constructor, and none may destroy the reader. Views last for the
