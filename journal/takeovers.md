@@ -41,6 +41,15 @@ The victims are drawn from the leaders, and their shares of the calls differ bet
 | A home stops for 3 s | 392, 583 | 34, 228 |
 | A home is killed | 833, 1,067; then 118 | 46, 226 |
 
+When a home that had stopped for 3 s got its groups back, calls took 260 ms, though the transfer took 8. On waking it had echoed a relay's old stamp, and that relay still took the round trip of 3 s for a queue on the link, and refused.
+Such a measurement is now believed only until its queue would have drained.
+
+## What is left
+
+- A scan that another home passes on to the silent leader in the next 300 ms waits for a timeout of 200, since only relays are told.
+- The follower with the last entries wins, even if it is a relay. It keeps the groups for at least 2 s.
+- Without relays, and for group 0, an election takes as long as before.
+
 ## Wrong guesses
 
 We built this for the steady p99 on many machines, believing that their hosts pause them for 20 to 500 ms. A probe on all 400 cores then saw five pauses of over 20 ms in ten seconds. The stolen time is a small delay at each wake-up, and no takeover mends that.

@@ -82,7 +82,8 @@ Instant Takeovers::turn(Instant now) {
                      transport_.round_trip_to(server), now);
     if (std::ranges::count(leaders, server) == 0) continue;
     wake = std::min(wake, watch.deadline());
-    if (verdict == BeatWatch::Verdict::kNothing || transport_.signal_of(server).congested) continue;
+    if (verdict == BeatWatch::Verdict::kNothing) continue;
+    if (transport_.signal_of(server).congested || transport_.meter().signal().congested) continue;
     if (verdict == BeatWatch::Verdict::kProbe) {
       routing::probe(server, directory_, transport_);
     } else if (transport_.time_since_transfer(server) >= watch.patience()) {

@@ -14,9 +14,9 @@
 // former leader it is as if its clock had stood still. Group 0 is left alone, since its leader runs
 // the planner.
 //
-// A takeover must not add to an overload. A leader whose turns are long has no steady beat, and one
-// that says it is congested is not watched. One that is heard again soon after a takeover is given
-// twice as long for a while. See journal/takeovers.md.
+// A takeover must not add to an overload. A leader whose turns are long has no steady beat, and
+// none is begun while either server is congested. A leader that is heard again soon after a
+// takeover is given twice as long for a while. See journal/takeovers.md.
 #pragma once
 
 #include <absl/container/btree_map.h>

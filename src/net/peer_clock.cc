@@ -43,6 +43,7 @@ void PeerClock::read_stamps(const pb::Packet& packet, Instant now, const Clock& 
   const int64_t echoed_ms = bounded(packet.echoed_steady_ms());
   // An echo of a time that is yet to come is of an earlier steady clock.
   if (echoed_ms == 0 || echoed_ms > local_ms + kEchoLife / 1ms) return;
+  measured_at_ = now;
   heard_->echoed_ms = echoed_ms;
   heard_->most_ahead_ms = heard_->stamp.ms - echoed_ms + kRoundingMs;
   distance_ = {std::clamp<int64_t>(local_ms - echoed_ms, 0, kStampLife / 1ms) * 1ms,

@@ -54,12 +54,14 @@ class PeerClock {
   std::optional<WallTime> wall_at(Instant now) const;
   // Empty until the peer has echoed a stamp.
   std::optional<Distance> distance() const { return distance_; }
+  Instant measured_at() const { return measured_at_; }
 
  private:
   void note_stamp(const pb::Packet& packet, Instant now, int64_t local_ms);
 
   std::optional<HeardClock> heard_;
   std::optional<Distance> distance_;
+  Instant measured_at_{};
 };
 
 }  // namespace roamtree::net

@@ -25,7 +25,8 @@ constexpr size_t kOverfull = 4;
 // that is still less than would close its link.
 constexpr size_t kMostUnreadByServer = kMaxPacketBytes;
 // A link to a server has a queue if more waits for it than that server reads at once, or if its
-// round trip is longer than busy turns explain. A round trip is believed for a while.
+// round trip is longer than busy turns explain. A round trip is believed until such a queue would
+// have drained, and at most for this long.
 constexpr size_t kQueueBytes = 256 << 10;
 constexpr Duration kQueueTime = 100ms;
 constexpr Duration kDistanceLife = 1s;
@@ -185,7 +186,7 @@ bool Transport::would_clog(PeerId peer, const pb::Continuation& continuation) co
   // The kernels' buffers may hold seconds' worth, and only the round trip shows that.
   const std::optional<Distance> distance = found->clock.distance();
   return distance && distance->round_trip > 2 * found->path.round_trip() + shares * kQueueTime &&
-         silence_of(peer) < kDistanceLife;
+         clock_.now() - found->clock.measured_at() < std::min(distance->round_trip, kDistanceLife);
 }
 
 size_t Transport::unread_by(const Peer& peer) const {

@@ -98,6 +98,20 @@ TEST_F(TransportTest, OnlyAModestCallerMayAddToAQueueBetweenServers) {
   EXPECT_FALSE(transport.would_clog(server, greedy));
 }
 
+TEST_F(TransportTest, TheLateEchoOfAServerThatWasPausedIsSoonForgotten) {
+  pb::Continuation greedy;
+  greedy.set_priority(0);
+  send_to(server);
+  pb::Packet late;
+  late.ParseFromString(packet_from(server, kCluster, to_unix_ms(clock.wall())));
+  late.set_echoed_steady_ms(to_unix_ms(clock.wall() - 3s));
+  ASSERT_NE(transport.open(kDialled, late.SerializeAsString(), clock.now()), nullptr);
+  clock.elapsed += 2s;
+  const std::string unasked = packet_from(server, kCluster, to_unix_ms(clock.wall()));
+  ASSERT_NE(transport.open(kDialled, unasked, clock.now()), nullptr);
+  EXPECT_FALSE(transport.would_clog(server, greedy));
+}
+
 TEST_F(TransportTest, EachPriorityBelowTheTopAllowsALongerQueue) {
   pb::Continuation continuation;
   send_to(server);

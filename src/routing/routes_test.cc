@@ -57,6 +57,35 @@ TEST(Routes, TheIndexAgreesWithTheRoutesAsTheyChange) {
   }
 }
 
+TEST(Routes, ALeafTeachesJustWhatItsRoutesWouldOneByOne) {
+  const auto key = [](uint64_t cell) { return std::to_string(1000 + cell); };
+  for (uint64_t seed = 0; seed < 300; seed++) {
+    Random random(seed);
+    const auto draw_owner = [&] { return Owner{kFirstGroup, 1 + random.below(3)}; };
+    Routes by_leaf;
+    for (size_t left = random.below(6); left > 0; left--) {
+      const uint64_t low = random.below(130);
+      by_leaf.learn({key(low), key(low + 1 + random.below(4))}, draw_owner());
+    }
+    Routes by_route = by_leaf;
+    std::vector<std::pair<std::string, std::string>> listed;
+    for (uint64_t cell = 10; cell < 120; cell += 2) {
+      const Owner owner = draw_owner();
+      listed.emplace_back(key(cell), owner.encode());
+      by_route.learn({key(cell), key(cell + 2)}, owner);
+      by_leaf.find({key(cell)});
+    }
+    std::vector<tree::Row> rows;
+    for (const auto& [low, owner] : listed) rows.push_back({low, owner});
+    ASSERT_TRUE(by_leaf.learn(*tree::Node::lone_leaf({key(10), key(120)}, rows, NodeId{1}, 1)));
+
+    ASSERT_EQ(by_leaf.all().size(), by_route.all().size());
+    for (uint64_t cell = 0; cell < 140; cell++) {
+      ASSERT_EQ(by_leaf.find({key(cell) + "."}), by_route.find({key(cell) + "."}));
+    }
+  }
+}
+
 TEST(Routes, TrimsRoundTheKeySpace) {
   Routes routes;
   routes.learn({"", "b"}, {kFirstGroup, 1});
