@@ -14,6 +14,10 @@ namespace {
 // A takeover comes after twice this, which is longer than a server admits operations in one turn.
 constexpr Duration kLeastPatience = 15ms;
 constexpr int kGapsOfPatience = 3;
+// A stall is sudden, whereas a home that is asked for too much makes each turn some times longer
+// than the last. So the patience is also this many times the longest of the last few silences.
+constexpr int kSilencesOfPatience = 4;
+constexpr int kSilenceMemory = 8;
 // A beat is steady once it has lasted this long, and a late packet cancels as much. So probes are
 // few, and a burst of packets that were held up is no beat.
 constexpr Duration kSteadyBeat = 100ms;
@@ -30,6 +34,7 @@ BeatWatch::Verdict BeatWatch::review(Instant heard_at, Duration gap, Duration ro
     patience_ = std::max(kLeastPatience, kGapsOfPatience * gap);
     note_packet(heard_at);
     if (heard_at < lenient_until_) patience_ *= 2;
+    patience_ = std::max(patience_, kSilencesOfPatience * longest_silence_);
     deadline_ = steadiness_ >= kSteadyBeat ? heard_at + patience_ : kNever;
   }
   if (now < deadline_) return Verdict::kNothing;
@@ -46,6 +51,8 @@ BeatWatch::Verdict BeatWatch::review(Instant heard_at, Duration gap, Duration ro
 
 void BeatWatch::note_packet(Instant at) {
   const Duration silence = at - std::exchange(heard_at_, at);
+  longest_silence_ = std::max(longest_silence_ - longest_silence_ / kSilenceMemory,
+                              std::min(silence, kSteadyBeat));
   steadiness_ = std::clamp(steadiness_ + (silence < patience_ ? silence : -kSteadyBeat), Duration{},
                            kMostSteadiness);
   const bool was_needless = std::exchange(stage_, Stage::kListening) == Stage::kStalled &&

@@ -50,6 +50,7 @@ class BeatWatch {
   Instant heard_at_{};
   Instant deadline_ = kNever;
   Duration patience_{};
+  Duration longest_silence_{};
   // Rises with each packet that comes in time, and falls with each that does not.
   Duration steadiness_{};
   // Until then the patience is doubled.

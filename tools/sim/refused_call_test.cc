@@ -33,19 +33,18 @@ TEST(RefusedCall, AtItsLastHopCorrectsThoseWhoSentItThere) {
   ASSERT_EQ(cluster.move({}, group), "");
   cluster.wait(2s);
 
-  Host& home = cluster.leader_of(group).host();
-  home.pause();
-  cluster.wait(1s);
-  home.resume();
-  cluster.wait(1s);
-
-  // The call passes a relay, the top branch's home and the former leader.
-  ASSERT_NE(&cluster.leader_of(group).host(), &home);
-  const Trap& bare_refusals = cluster.intercept([&](const Message& message) {
-    return message.from == home.address() && message.reply().path_size() == 2 &&
-           message.reply().status() == pb::Reply::UNAVAILABLE && !message.reply().has_leader();
+  // Most of these calls pass a relay, the top branch's home and the former leader.
+  const Trap& bare_refusals = cluster.intercept([](const Message& message) {
+    const pb::Reply& reply = message.reply();
+    return reply.path_size() == 2 && reply.status() == pb::Reply::UNAVAILABLE &&
+           !reply.has_leader();
   });
-  for (int call = 0; call < 6; call++) {
+  for (int election = 0; election < 6; election++) {
+    Host& home = cluster.leader_of(group).host();
+    home.pause();
+    cluster.wait(1s);
+    home.resume();
+    cluster.wait(1s);
     EXPECT_EQ(cluster.add_client(Policy::kShip).get("seat").value, "alice");
   }
   EXPECT_EQ(bare_refusals.caught(), 0);
