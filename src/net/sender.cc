@@ -93,10 +93,11 @@ void Sender::run() {
 size_t Sender::write_queue(std::unique_lock<std::mutex>& lock) {
   size_t count = 0;
   for (; !queue_.empty(); count++) {
-    const std::shared_ptr<Outlet> outlet = std::move(queue_.front());
+    std::shared_ptr<Outlet> outlet = std::move(queue_.front());
     queue_.pop_front();
     lock.unlock();
     outlet->finish();
+    outlet.reset();
     lock.lock();
   }
   return count;
