@@ -18,6 +18,7 @@
 #include "base/keys.h"
 #include "base/text.h"
 #include "cli/certs.h"
+#include "cli/cpu_quota.h"
 #include "cli/failure.h"
 #include "cli/listening.h"
 #include "control/stolen_time.h"
@@ -109,7 +110,8 @@ net::LoopSettings loop_settings(const ServeRequest& request) {
   if (request.rtt_ms) settings.links.round_trip = from_ms(*request.rtt_ms);
   settings.links.tls = load_tls(request.credentials, Role::kServer);
   settings.links.spares_descriptors = true;
-  settings.links.sender_above = net::Sender::kUsualShare;
+  // The sender's thread saves the loop time, but costs the process more.
+  if (cpu_quota() > 1) settings.links.sender_above = net::Sender::kUsualShare;
   // So that one host cannot take all the descriptors that clients may have.
   size_t& per_host = settings.links.per_host.max_links;
   per_host = std::min(per_host, net::descriptor_limit() / 2);
