@@ -24,7 +24,22 @@ At 3M the p99 was 82 and 89 ms before the last change, and 62 and 66 after it. T
 The share of its time that each of 60 machines lost was read for 5 s in every 21, seven times. The best lost 0 to 1% each time, and the worst 26 to 69%. Most swung, as in 4, 35, 1, 0, 27, 50, 2.
 So the planner's figure rises at once and falls over 20 s. A hand-over still takes two seconds, so a shorter spell is not escaped.
 
-Staying is worth as much as one neighbour, because a leader's other groups draw each group back. That gives a margin of 12 points of stolen time without any further state.
+A leader's other groups draw each group back, which gives a margin without any further state. It is 15 points of stolen time.
+
+## A neighbour counts twice
+
+At first staying was worth as much as a neighbour. So a leader that had fled to a shared machine left it only for one that lost no time at all, and 33 of 60 busy servers came to have a busy neighbour.
+These are mean waits in ms, from each second's reports over 143 s at 2.5M (d19af22). Cells of under 20 samples are left out.
+
+| Server, and its neighbour | Under 10% stolen | 10 to 20% | 20 to 30% | 30 to 40% |
+|---|---|---|---|---|
+| A relay, alone | 0.5 | 0.9 | 1.3 | 1.8 |
+| A relay, beside a leader of cold keys | 0.9 | 1.6 | | |
+| A hot home, alone | 0.4 | 0.8 | 1.5 | 2.6 |
+| A hot home, beside a relay | 1.0 | | | |
+| A hot home, beside another | 0.6 | 2.0 | | |
+
+So a neighbour costs about as much as 12 points of theft, and suffers as much itself. It now counts twice. The margin rose from 12 points, at which about one set changed its leader in each second.
 
 ## Planning less often
 

@@ -11,9 +11,11 @@
 namespace roamtree::balance {
 namespace {
 
-// To lose this share of its time is as bad for a leader as to share its machine with another. A
-// leader stays until some member is better off by that much, so a brief loss moves nothing.
-constexpr float kTheftLikeANeighbour = 0.12F;
+// A leader stays until some member is better off by this share of its time, so a brief loss moves
+// nothing.
+constexpr float kTellingTheft = 0.15F;
+// A busy neighbour slows a leader about as much as that, and is slowed as much in turn.
+constexpr int kWeightOfNeighbour = 2;
 
 // Counts the groups that each server and each machine is to lead.
 class Leads {
@@ -37,7 +39,7 @@ class Leads {
     for (const auto& [id, share] : stolen) {
       Server& server = servers_[raw(id)];
       server.handicap =
-          static_cast<int>(share / kTheftLikeANeighbour * static_cast<float>(server.replicas));
+          static_cast<int>(share / kTellingTheft * static_cast<float>(server.replicas));
     }
   }
 
@@ -51,7 +53,7 @@ class Leads {
   // other's cost, so moving one at a time to a cheaper member comes to an end.
   std::pair<bool, int> cost_of(uint64_t member) {
     const Server& server = servers_[member];
-    const int beside_it = by_machine_[server.machine] - server.leads;
+    const int beside_it = kWeightOfNeighbour * (by_machine_[server.machine] - server.leads);
     return {server.is_relay, gathers_ ? server.handicap + beside_it - server.leads : server.leads};
   }
 

@@ -6,7 +6,7 @@
 // *spread*, and all cores share the work. Either way a relay leads only if nobody else can.
 //
 // A gathered leader sets the tail of all its groups' calls. So it keeps off a machine that has
-// another busy server, and even more off one whose host takes much of its time.
+// another busy server, and off one whose host takes much of its time.
 //
 // This is only a wish. A slow server still hands its groups over, and is not given them back until
 // it has recovered (control/slow_server_detector.h). See journal/gathered-leaders.md.

@@ -63,6 +63,20 @@ TEST(Leaders, LeaveAMachineThatLosesMuchOfItsTimeAndDoNotHurryBack) {
   EXPECT_EQ(Shares(directory).leads.at(members[2]), 12);
 }
 
+TEST(Leaders, ThatFledToASharedMachineLeaveItAgain) {
+  pb::Directory directory = found_cluster(1, make_servers(120, 2, 3), 4);
+  directory.mutable_topology()->set_gather_leaders(true);
+  StolenShares stolen;
+  for (const pb::Directory::Server& server : directory.servers()) {
+    stolen[server_id(server.address())] = server.zone() == directory.servers(0).zone() ? 0 : 0.6F;
+  }
+  choose_leaders(directory, any_group, stolen);
+  EXPECT_EQ(busy_servers_by_machine(directory).size(), 20);
+  for (auto& [server, share] : stolen) share /= 10;
+  choose_leaders(directory, any_group, stolen);
+  EXPECT_EQ(busy_servers_by_machine(directory).size(), 40);
+}
+
 TEST(Leaders, SettleAtOnceAtEverySize) {
   for (int count = 3; count <= 40; count++) {
     pb::Directory directory = found_cluster(1, make_servers(count, count < 9 ? 1 : 2), 4);
