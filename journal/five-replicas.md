@@ -42,6 +42,7 @@ The other rules that mention two needed no change. One excused referral and one 
 - **Four voters over three zones are worse than three,** since the zone of two is half of them. So the planner names both newcomers at once, and the first is promoted only when the second has caught up too.
 - **A newcomer shared the vote of any unwanted member in its zone.** A zone may now be meant to have two, so it does so only if the zone has all its votes.
 - **The check after a cold start** did without one member of another group, and `status` took two damaged copies for a lost group. Both go by the fewest copies now.
+- **The example alert** for too few replicas compared with three.
 - Witnesses, spares, the confirmation of reads, a clean stop and the test for room on disks already counted quorums. A relay that is a follower can no longer confirm a read alone, so while packets are dear the home does.
 
 ## What it costs
@@ -67,6 +68,13 @@ The model now has six servers. A second disk may go back unnoticed once all soun
 | A demotion; with the demoted member's disk among them | 1,289,540; 2,561,473 |
 | A twin | 2,443,180 |
 | Both disks from when the group had three voters | 1,678,366 |
+| A twin that restarts with its token, with claims | 838,350 |
+
+Two scopes with two empty disks and two free changes did not finish in minutes, and had found nothing. They now begin after both losses, and are small.
+
+In the simulator, 1,440 seeds of the seven kinds lost no write and gave no wrong answer. In three of them a backup or a watcher did not finish.
+A planted bug that takes two for a majority fails 17 of 24 seeds. One that believes a single witness failed none of 174, so a story catches it.
+Each new rule of recovery, demotion and time was taken out, and so was the wait for the fifth copy, and a story failed for each.
 
 One of the first 800 seeds was *undecided*: a load overlapped a `delete-range` of 400 keys, and the checker gave up. Without the 16 loaded rows that nobody saw, it found an order in 0.09 s.
 Two of the simulator's first failures were its own. Its operator vouched for a disk after 2 to 3 s, before a demotion could end the wait, so `five-pairs` now has no operator at all. And the 5 s after a zone's loss were held against timers three times as slow as the usual ones.
