@@ -18,6 +18,9 @@ constexpr float kPriceOfAMillisecond = 1000;
 // A home that has a standing queue is worth relieving even by a busy holder.
 constexpr float kCongestionFactor = 4;
 
+// For each read. Replaying so many takes several times as long as the read would at its home.
+constexpr float kManyChanges = 1.5F;
+
 // Delay is left out, since one stall would make a mirror seem to pay for long after.
 float weight_at(float busy) { return flow::Signal{.busy = busy}.price(); }
 
@@ -34,6 +37,12 @@ void quote_as_home(const flow::Signal& own, float change_ns, float spared_reads_
   prices.set_check(weight * kAtHome.check);
   prices.set_change(weight * kCopiesOfAChange * change_ns);
   prices.set_leaf(weight * kAtHome.leaf);
+}
+
+// Only a congested home quotes more than a saturated one would without a queue.
+float credible_read_price(float quoted, const Upkeep& upkeep) {
+  const bool is_congested = quoted > weight_at(1) * kAtHome.read;
+  return is_congested || upkeep.changes < kManyChanges ? quoted : std::min(quoted, kAtHome.read);
 }
 
 Prices total_prices(const flow::Signal& own, const pb::Prices& quoted, Duration wait,

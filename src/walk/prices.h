@@ -29,4 +29,8 @@ Prices total_prices(const flow::Signal& own, const pb::Prices& quoted, Duration 
 // For `roamtree explain`.
 std::string describe(const Prices& prices);
 
+// What a holder takes a read at the home to cost. Near capacity every home is busy, and yet mirrors
+// of an often written range only add work and waits. So for those, only a standing queue counts.
+float credible_read_price(float quoted, const Upkeep& upkeep);
+
 }  // namespace roamtree::walk

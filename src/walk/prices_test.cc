@@ -14,6 +14,7 @@ bool pays(const flow::Signal& home, const flow::Signal& holder, Upkeep upkeep, D
           float spared_reads_per_s = 0) {
   pb::Prices quoted;
   quote_as_home(home, /*change_ns=*/50, spared_reads_per_s, quoted);
+  quoted.set_read(credible_read_price(quoted.read(), upkeep));
   const Prices prices = total_prices(holder, quoted, wait, /*mirror_factor=*/1);
   return prices.read > price_of_upkeep(prices, upkeep);
 }
@@ -27,6 +28,10 @@ TEST(Prices, WaitingOutweighsWhatAMirrorSavesAnIdleHome) {
 TEST(Prices, ARelayMirrorsAnOftenWrittenRangeOnlyForAHomeThatIsDrowning) {
   EXPECT_FALSE(pays({.busy = 0.95F, .overhead = 0.3F}, kBusyWithPackets, kOftenWritten));
   EXPECT_TRUE(pays({.busy = 1, .congested = true}, kBusyWithPackets, kOftenWritten));
+}
+
+TEST(Prices, NorDoesAClientWithTimeToSpareForAHomeThatIsOnlyBusy) {
+  EXPECT_FALSE(pays({.busy = 0.95F, .overhead = 0.1F}, {.busy = 0.3F}, kOftenWritten));
 }
 
 TEST(Prices, OneOfHundredsOfClientsNeverMirrorsSuchARange) {

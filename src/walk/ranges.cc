@@ -157,6 +157,7 @@ void Ranges::set_prices(Range& range, const pb::Prices& quoted) {
   if (range.mirror.leaf_count() == 0) {
     range.quoted.set_read(std::min(range.least_quote, range.earlier_least_quote));
   }
+  range.quoted.set_read(credible_read_price(range.quoted.read(), range.history.upkeep()));
   range.prices = total_prices(meter_.signal(), range.quoted, range.wait, settings_.cost_factor);
 }
 
