@@ -16,6 +16,8 @@ namespace {
 constexpr int kMostQuestions = 3;
 // A spare target is asked after this share of the time between two questions.
 constexpr int kSparesPerRetry = 5;
+// The first slices of a surge can be adopted while the rest are being packed.
+constexpr size_t kMostOfferedBytesPerTurn = 192 << 10;
 // Few offers are larger than this. One that is waits longer for its answer, by as much as the rest
 // takes on a link of 8 Mbit/s. Repeats would otherwise fill such a link, and hold up the answer.
 constexpr size_t kUsualOfferBytes = 512 << 10;
@@ -119,6 +121,7 @@ Instant Mover::turn(Instant now) {
   }
 
   turn_to_spares(now);
+  offered_bytes_ = 0;
   Instant wake = kNever;
   for (auto& [target, move] : moves_) {
     for (std::optional<Stage> before; before != move.stage;) {
@@ -131,7 +134,7 @@ Instant Mover::turn(Instant now) {
     wake = std::min({wake, again, move.spare_at});
   }
   remove_finished();
-  return wake;
+  return offered_bytes_ < kMostOfferedBytesPerTurn ? wake : now;
 }
 
 void Mover::turn_to_spares(Instant now) {
@@ -278,10 +281,12 @@ void Mover::seal(GroupId target, Move& move) {
 
 void Mover::offer(GroupId target, Move& move, Instant now) {
   if (now < move.ask_at || leadership_.is_shifting_holds()) return;
+  if (offered_bytes_ >= kMostOfferedBytesPerTurn) return;
   std::optional<group::PackedSlice> packed =
       group::pack_slice(leadership_.group(), leadership_.nodes(), move.range);
   if (!packed) return;
   hand_over_if_unanswered(target, move, now);
+  offered_bytes_ += packed->slice.rows().size();
   move.rows = packed->rows;
   move.pages =
       leadership_.group().owned_branches().find(Position{move.range.low})->branch.summary.pages;

@@ -196,6 +196,8 @@ class Mover {
   // Whether the moves that earlier homes sealed have been taken up. None begins until then.
   bool resumed_ = false;
   bool unblocked_ = false;
+  // In this turn.
+  size_t offered_bytes_ = 0;
   std::vector<Departure> departures_;
   std::vector<GroupId> decliners_;
 };
