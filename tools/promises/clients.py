@@ -377,12 +377,14 @@ def bulk():
             **how,
         )
 
-    def backups():
-        path, good = NAME + ".backup", None
+    def backups(path, *flags, is_scan=True):
+        good = None
         while True:
-            sent, result, answered = now(), command("backup", path), now()
+            sent, result, answered = now(), command("backup", path, *flags), now()
             data = open(path, "rb").read() if os.path.exists(path) else None
-            if result.returncode == 0:
+            if result.returncode == 0 and not is_scan:
+                good = data
+            elif result.returncode == 0:
                 log(
                     "scan",
                     "k",
@@ -401,7 +403,11 @@ def bulk():
                 )
             time.sleep(random.uniform(1, 6) if result.returncode == 0 else 0.5)
 
-    in_thread(backups)
+    if "--plain-scan" in command("backup", "--help").stdout:
+        in_thread(lambda: backups(NAME + ".backup", "--plain-scan"))
+        in_thread(lambda: backups(NAME + ".instant.backup", is_scan=False))
+    else:  # The program of an earlier release.
+        in_thread(lambda: backups(NAME + ".backup"))
     while True:
         rows = [
             (f"{key_at(random.randrange(KEYS))}.{id}", id)

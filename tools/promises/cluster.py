@@ -6,9 +6,10 @@ from record import *
 
 p = argparse.ArgumentParser(prog="run PREFIX NEW_FOLDER")
 p.add_argument("prefix", help=argparse.SUPPRESS)
-p.add_argument("--faults", default="single", help="functions or sets of faults.py, with commas")
+p.add_argument("--faults", default="single", help="faults, or sets of faults.py, with commas")
 p.add_argument("--rounds", type=int, default=1)
 p.add_argument("--servers", type=int, default=7)
+p.add_argument("--replicas", type=int, default=3)
 p.add_argument("--zones", type=int, default=0)
 p.add_argument("--clients", type=int, default=16)
 p.add_argument("--rate", type=int, default=12000, help="recorded calls a second")
@@ -173,6 +174,7 @@ class Server(Host):
             False,
         )
         self.zone, self.program = f"z{self.number % A.zones}" if A.zones else "", Run.program
+        self.killed_at = None
         self.turn(packet_us=A.packet_us)
         everyone.append(self)
         sh(
@@ -180,6 +182,7 @@ class Server(Host):
         )
 
     def start(self, *extra):
+        note("@down", self.name, self.killed_at)
         self.process = self.spawn(
             self.name + ".out",
             A.program or self.program,
@@ -234,7 +237,7 @@ class Server(Host):
         )
 
     def kill(self, number=signal.SIGKILL):
-        was_expected, self.expected = self.expected, False
+        was_expected, self.expected, self.killed_at = self.expected, False, now()
         self.send(number)
         try:
             self.process.wait(60)
@@ -419,8 +422,8 @@ class Client:
                 "gateway" if A.old else "adaptive",
                 "probe",
             ]
-        elif self.kind == "shop":
-            command = [sys.executable, HERE + "/shop.py", self.name, Run.epoch]
+        elif self.kind in ("shop", "watchers"):
+            command = [sys.executable, f"{HERE}/{self.kind}.py", self.name, Run.epoch]
         else:
             command = [sys.executable, HERE + "/clients.py", self.kind, self.name, Run.epoch]
         self.process = self.site.spawn("clients.out", *command)
@@ -470,7 +473,8 @@ recorders = [
 ]
 probe = Client(sites[0], "probe")
 others = [Client(sites[1], "python"), Client(sites[2], "pipeline"), Client(sites[0], "bulk")]
-others.append(Client(sites[2], "shop"))
+watchers = Client(sites[0], "watchers")
+others += [Client(sites[2], "shop"), watchers]
 
 
 def running(clients):

@@ -1234,7 +1234,7 @@ def upgrade_rest(a, b, c):
         "O4",
         wait(
             lambda: all(
-                g["feature_level"] >= 5 for g in status().get("groups", [{"feature_level": 0}])
+                g["feature_level"] >= 6 for g in status().get("groups", [{"feature_level": 0}])
             ),
             60,
         ),
@@ -1285,7 +1285,7 @@ def rescue(a, b, c, *flags):
     sleep(2)
     note("@rescue", start=lagged)
     os.mkdir(folder := f"before{now()}")
-    sh(f"mv *.log *.history faults.jsonl {folder}; grep @run {folder}/faults.jsonl > faults.jsonl")
+    sh(f"mv *.log *.history *.watch faults.jsonl {folder}; grep @run {folder}/faults.jsonl > faults.jsonl")
     scan = rt("scan", "--from", "k", "--to", "l", timeout=30)
     rows = rows_in(scan.stdout)
     changed = [
@@ -1381,6 +1381,8 @@ SETS = {
         relays_pause_in_turn relays_pause_in_turn late_answers busiest_leader_fails busiest_leader_fails busiest_leader_fails rolling_restart""",
     "witnessed": """deposed_in_sleep deposed_in_sleep cut_clients_from_witnesses cut_from_peers cut_from_peers late_answers late_answers flap stutter bridge halves
         isolate lag_then_wipe lag_then_roll_back rolling_restart""",
+    "five": "two_at_once two_at_once two_at_once two_at_once two_at_once two_forget two_forget zone_then_one isolate deposed_in_sleep halves",
+    "stalls": "leader_stalls leader_stalls takeovers_overlap takeovers_overlap relay_slows relay_slows busiest_leader_fails",
     "upgrade": """upgrade_half kill power upgrade_back wipe isolate upgrade_held upgrade_back upgrade_rest kill_quick power_all
         relays_on relay_killed""",
 }

@@ -2,12 +2,13 @@
 
 import collections, glob, traceback
 from pathlib import Path
-import faults
+import faults, sizes, stalls, standby
 from cluster import *
 
 counters, watching = collections.Counter(), True
 COUNTED = "relayed mirrored_reads mirrored_changes checks moves stale_routes shipped_on replicas_set_aside".split()
-COUNTED += ["unlogged_writes", "witnessed_batches"]
+COUNTED += ["unlogged_writes", "witnessed_batches", "leader_stalls"]
+FAULTS = vars(faults) | vars(sizes) | vars(stalls) | vars(standby)
 
 
 def give_up(*_):
@@ -33,7 +34,7 @@ def watch_processes():
 
 def watch_status():
     """Records what it says, for the checker, and sums the servers' counters over their restarts."""
-    last, demoted, topology = {}, set(), None
+    last, demoted, topology, members, members_at = {}, set(), None, None, None
     while watching:
         began, report = now(), status()
         note(
@@ -56,6 +57,12 @@ def watch_status():
         silent = {text.split()[0] for text in report.get("notes", []) if "has no vote" in text}
         counters["demotions of a server"] += len(silent - demoted)
         demoted = silent
+        if listed := {
+            g["id"]: sorted(g["members"] + g["leaving"]) for g in report.get("groups", [])
+        }:
+            if members not in (None, listed):
+                note("@members", start=members_at)
+            members, members_at = listed, began
         if "topology" in report:
             counters["changes of topology"] += topology not in (None, report["topology"])
             topology = report["topology"]
@@ -111,7 +118,7 @@ def set_up():
     names = [key_at(i) for i in range(0, KEYS, 4)]
     open("rows.tsv", "w").writelines(f"{key_of(name)}\t{value_of('p')}\n" for name in names)
     open("c0.preload.log", "w").writelines(f"put p {name} - 0 - 1 2 9 0 -\n" for name in names)
-    for command in ["init"], ["load", "rows.tsv"]:
+    for command in ["init"] + ["--replicas", "5"] * (A.replicas == 5), ["load", "rows.tsv"]:
         result = rt(*command, timeout=30)
         assert result.returncode == 0, result
     wait(is_healthy, 30)
@@ -128,7 +135,7 @@ def set_up():
 
 def make(kind):
     """Returns whether the run can go on."""
-    trio, fault = aim(), getattr(faults, kind)
+    trio, fault = aim(), FAULTS[kind]
     say(kind, trio)
     began = now()
     fault(*trio)
@@ -200,7 +207,7 @@ def finish():
     began = now()
     sleep(6)
     note("@quiet", start=began + 2_000_000)
-    for c in running(others):
+    for c in running(but(watchers, among=others)):
         c.kill()
     for c in running(recorders + [probe]):
         c.process.terminate()
@@ -208,6 +215,12 @@ def finish():
         if c.process.wait():
             expect("I1", False, f"{c.name} ended with {c.process.returncode}")
     watching = False
+    sent, dump = now(), rt("dump", timeout=30)
+    if dump.returncode == 0:
+        append("c0.last.log", instant(dump.stdout, sent, now()))
+    sleep(3)  # "A token follows any change within a second", and an instant takes another.
+    for c in running([watchers]):
+        c.kill()
     for turn in 1, 2:
         sites[0].spawn(
             "clients.out", "./recorder", f"c0.final{turn}", CLUSTER, "adaptive", "final"

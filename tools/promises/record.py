@@ -86,6 +86,20 @@ def line(
     )
 
 
+def short_value(key: str, value: str) -> str:
+    """The shop's values are recorded as they are."""
+    return value if "~" in key else id_in(value)
+
+
+def instant(dump: str, sent: int, answered: int) -> str:
+    """The line for what `roamtree dump` printed, if that is of one instant. Holds have no value there, since they may have ended."""
+    rows = [
+        (name_in(key), "?" if expiry else short_value(key, value))
+        for key, value, *expiry in (row.split("\t") for row in dump.splitlines())
+    ]
+    return line("scan", "k", sent, DONE, condition="l", flags="m", rows=rows, answered=answered)
+
+
 def claim(promises, held, what, admitted=False):
     """Says that some promises held or not. `admitted` means that the documents name this case as a limit."""
     append(
