@@ -177,17 +177,20 @@ void ChangeReader::read(GroupId group) {
   }
   place_.tidy(group);
   const StreamPlace::Next next = place_.next_to_read(group);
-  if (next.leg == nullptr || (holds_changes_ && !next.leg->is_unchecked)) return;
+  if (next.leg == nullptr) return;
+  // The request also renews the subscriptions of the legs that wait for this one.
+  const KeyRange keys = place_.span_in(group);
   pb::ChangeRequest request;
-  request.set_bound(next.leg->keys.back().high);
+  request.set_bound(keys.high);
   *request.mutable_cursor() = next.leg->cursor;
   request.set_group(raw(group));
   if (next.until) request.set_until(*next.until);
+  if (holds_changes_) request.set_until(0);
   request.set_with_previous(options_.with_previous);
   request.set_with_retimes(options_.with_retimes);
   reading_.insert(group);
   engine_.start(std::make_unique<ChangeCall>(
-                    group, next.leg->keys.front().low, request, engine_.directory(), alive_,
+                    group, keys.low, request, engine_.directory(), alive_,
                     std::bind_front(&ChangeReader::take_answer, this, group, std::ref(*next.leg))),
                 options_.timeout);
 }
@@ -198,14 +201,15 @@ void ChangeReader::take_answer(GroupId group, Leg& leg, const Result& result,
     reading_.erase(group);
     return listener_.failed(result);
   }
-  if (std::exchange(leg.is_unchecked, false)) unchecked_legs_--;
+  const bool was_unchecked = std::exchange(leg.is_unchecked, false);
+  if (was_unchecked) unchecked_legs_--;
   std::set<GroupId> to_ask;
   if (result.outcome == Outcome::kNo) {
     fall_behind(leg, KeyRanges(leg.keys));
   } else {
     take_changes(group, leg, batch, to_ask);
   }
-  if (!batch.is_at_end()) to_ask.insert(group);
+  if (was_unchecked || (!batch.is_at_end() && !holds_changes_)) to_ask.insert(group);
   reading_.erase(group);
   place_.tidy(group);
   listener_.progressed();

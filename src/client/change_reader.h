@@ -85,7 +85,7 @@ class ChangeReader {
   std::string token() const { return place_.token({engine_.directory().get().cluster()}); }
   // While it is paused, the reader asks nothing. One answer from each group may still come.
   void pause(bool is_paused);
-  // The same, but keys still begin.
+  // While changes are held, keys still begin, and their subscriptions are renewed.
   void hold_changes(bool holds) { holds_changes_ = holds; }
 
  private:

@@ -93,6 +93,16 @@ std::optional<ParsedToken> StreamPlace::parse(std::string_view token) {
   return ParsedToken{std::move(place), {saved.cluster(), saved.given_mark(), saved.with_rows()}};
 }
 
+KeyRange StreamPlace::span_in(GroupId group) const {
+  const std::list<Leg>& legs = legs_.at(group);
+  KeyRange span = legs.front().keys.front();
+  for (const Leg& leg : legs) {
+    span.low = std::min(span.low, leg.keys.front().low);
+    if (lower_high(span.high, leg.keys.back().high) == span.high) span.high = leg.keys.back().high;
+  }
+  return span;
+}
+
 uint64_t StreamPlace::complete_mark() const {
   uint64_t least = unbegun_.empty() ? UINT64_MAX : 0;
   for (const auto& [group, legs] : legs_) {

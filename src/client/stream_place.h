@@ -49,6 +49,8 @@ class StreamPlace {
   const KeyRange& range() const { return range_; }
   const KeyRanges& unbegun() const { return unbegun_; }
   const Legs& legs() const { return legs_; }
+  // The least range that covers the keys of the group's legs. It must have some.
+  KeyRange span_in(GroupId group) const;
   // The least of all legs', or zero while some key has none.
   uint64_t complete_mark() const;
 

@@ -32,7 +32,7 @@ class WatchStory : public TravelStory {
     std::optional<Watched> watched;
     alice.host().post(
         [&] { alice.engine().watch(options, [&](Watched ended) { watched = std::move(ended); }); });
-    RT_CHECK(cluster.wait_until([&] { return watched.has_value(); }));
+    RT_CHECK(cluster.wait_until([&] { return watched.has_value(); }, 10min));
     Watched ended = std::move(watched).value_or(Watched{});
     if (ended.result.ok()) options.resume = ended.token;
     return ended;
@@ -146,6 +146,19 @@ TEST_P(WatchStory, ALapseIsReportedThoughAnotherWatcherKeptTheStreamAlive) {
   EXPECT_EQ(outcome_of_resuming(), Outcome::kNo);
 }
 
+TEST_P(WatchStory, ASlowBeginningLetsNoSubscriptionLapse) {
+  alice.settings.options.timeout = 10min;
+  alice.restart();
+  Trap& slow = cluster.intercept([](const Message& one) {
+    return one.continuation().has_read_changes() && one.continuation().key() == "c";
+  });
+  cluster.world().scheduler.after(160s, [&] { slow.release(); });
+  options.resume.clear();
+  ASSERT_TRUE(next().in_force);
+  bob.put("a1", "seen");
+  EXPECT_THAT(changes(), ElementsAre("a1 >seen"));
+}
+
 TEST_P(WatchStory, AServersStreamsShareOneBound) {
   for (int write = 0; write < 30; write++) {
     for (const char* key : {"a1", "b1", "c1"}) bob.put(key, fmt::format("{:8000}", write));
@@ -177,6 +190,19 @@ TEST_P(WatchStory, ARescueIsReportedAndAGroupFoundedAfterItCanBeLeft) {
   cluster.wait(1s);
   bob.put("e", "moved");
   EXPECT_THAT(changes(), ElementsAre("e >moved"));
+}
+
+TEST_P(WatchStory, AnInstantWaitsForAnIntentThatWasDecidedBeforeIt) {
+  options.whole_instants = true;
+  next();
+  Trap& resolutions = hold_resolutions();
+  const std::vector steps = {AtomicStep::put("a1", "order"), AtomicStep::put("b1", "seat")};
+  ASSERT_TRUE(end_of(begin(bob, &client::Engine::atomic, steps, AtomicOptions{})).ok());
+  cluster.world().scheduler.after(2s, [&] { resolutions.release(); });
+  const Watched watched = next();
+  EXPECT_TRUE(watched.is_instant);
+  EXPECT_EQ(watched.changes.size(), 2);
+  cluster.wait(2s);
 }
 
 TEST_P(WatchStory, AShiftOfHoldsIsNoChange) {
