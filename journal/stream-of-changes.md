@@ -32,6 +32,7 @@ Those without a figure were judged by argument.
 - **One restart ended a token.** A restarted server has no changes from before its checkpoint, and the planner gives it its groups back within seconds. The other members still had them. A reader now asks each before it gives up. In the simulator, readers fell behind 2.6 times a run before that, and 1.4 times after, on other seeds; many runs shrink the bounds.
 - **A watcher of whole instants never got one** if its timeout was shorter than the rest between two marks. It now waits for that rest too.
 - **A watch whose beginning outlasted a subscription fell behind at once,** since it read nothing until all its keys had begun. It now polls meanwhile, for no changes.
+- **Behind relays, watchers that kept up sometimes fell behind.** A relay that knew a newer route for a poll's key sent the poll to that group, which had no such cursor. A poll now states an epoch that no route can pass. The simulator had missed this, since its watchers may fall behind.
 - A wrong guess: that a beginning stalled because it wanted 64 leaves in a tiny cache at once. That was not the cause, which was the era, but a beginning now takes whatever leaves are there.
 - A test wrote twelve keys without a rest, and waited two minutes for them to move. Warm slices are not moved to even out data.
 

@@ -42,6 +42,8 @@ class ChangeCall final : public Call {
 
   void describe(pb::Continuation& continuation) const override {
     continuation.set_group(raw(group_));
+    // No route is newer than this, so no relay sends a cursor after a key that has moved.
+    if (group_ != kTopGroup) continuation.set_epoch(UINT64_MAX);
     continuation.set_key(key_);
     continuation.set_read_changes(serialize(request_));
   }

@@ -32,7 +32,6 @@ void set_cursor(group::Cursor cursor, pb::ChangeBatch& batch) {
 std::optional<group::Cursor> find_cursor(const pb::ChangeRequest& request,
                                          const group::Group& group) {
   const group::ChangeStream& stream = group.stream();
-  // A request for a group that has been retired is led to the owner of its key.
   if (!request.has_cursor() || GroupId{request.group()} != group.id()) {
     return std::nullopt;
   }

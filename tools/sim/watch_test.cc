@@ -92,6 +92,24 @@ TEST_P(WatchStory, KeysAreFollowedThoughTheirRouteCannotBeRecorded) {
   routes.release();
 }
 
+TEST_P(WatchStory, ARelayDoesNotSendACursorAfterItsKey) {
+  ASSERT_EQ(cluster.fix_relays(1), "");
+  changes();
+  const PeerId relay{cluster.directory().topology().relays(0)};
+  const std::string key = cluster.home_of("a").id() == relay ? "b" : "a";
+  const std::vector<GroupId> groups = cluster.data_groups();
+  const GroupId target = *std::ranges::find_if(groups, [&](GroupId group) {
+    const PeerId leader = cluster.leader_of(group).id();
+    return leader != relay && leader != cluster.home_of(key).id();
+  });
+  for (int read = 0; read < 10; read++, cluster.wait(200ms)) bob.get(key);
+  ASSERT_EQ(cluster.move({key, key + "5"}, target), "");
+  // The relay learns the new route and its leader from the answer.
+  bob.put(key, "moved");
+  EXPECT_THAT(changes(), ElementsAre(key + " >moved"));
+  EXPECT_EQ(total_of("stream_cursors_lost", cluster), 0);
+}
+
 TEST_P(WatchStory, ANewHomeHasWhatTheOldOneNeverSent) {
   bob.put("a1", "before");
   SimulatedServer& home = cluster.home_of("a1");
