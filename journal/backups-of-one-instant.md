@@ -3,7 +3,7 @@
 **A backup is a list of sorted patches, in the order in which they were read, and a restore merges them.** The scan's answers are stored as they come. Changes are held in memory until their [mark](marks.md) is complete, so no label is ever stored.
 `backup --follow` writes one immutable file for each instant, and merges its own files into a new whole one now and then, at no cost to the cluster.
 A standby is fed those files with ordinary loads, and its group 0 records how far it has got. That record fences a second feeder, and gives the lag even when every feeder is dead.
-FIGURES
+On one machine a backup copies 8 million rows a second, with no effect on `onsale` that could be measured.
 The follower's folder must be in the standby's region, since a takeover reads it.
 
 ## The problem
@@ -49,3 +49,24 @@ A range that the follower had to copy afresh was at first erased at the standby,
 
 ## Measured
 
+**How many parts to copy at once.** Eight servers shared 15 cores with the clients, and held 20 million rows, while `onsale` ran at 400,000 a second. Each row is two runs of 2 s on a machine that was otherwise busy.
+
+| Parts at once | Million rows a second | Writes' p50 (ms) | Writes' p99 (ms) |
+|---|---|---|---|
+| No backup | | 2.8 | 6.6 to 7.0 |
+| 1 | 2.1 | 2.9 to 3.1 | 6.4 to 7.5 |
+| 2 | 4.3 | 3.0 to 3.1 | 6.8 to 7.4 |
+| **4** | 8 | 3.0 | 6.6 to 7.4 |
+| 16 | 22 | 3.5 to 3.8 | 9.1 to 10.0 |
+
+So it is a third of the servers, from 4 to 16. With 16, twelve servers gave 100 million rows in 8.8 and 12.6 s beside 700,000 operations a second, but the writes' p99 rose from between 6 and 10 ms to 19. That was not run again with 4.
+
+**Following** at that load cost the servers 14.6 and 14.9 µs an operation, against 15.1 without. The writes' p99 was 8.5 and 11.6 ms, on a host that was taking time from the machine. On a fleet at 1.5 million a second, a mark every 2 s did not show in the p99.
+
+**The standby,** with 8 million rows and 350,000 operations a second, held each instant 0.4 to 0.5 s after its time. Its first restore ran at 1.2 million rows a second. Four servers had not restored 100 million rows after 130 s, so no takeover was timed at that size.
+
+## What the simulator found
+
+- The dates of request IDs were first asked of every branch, for every instant. Overloaded servers never answered them all, and a fleet has 21,000 branches. A slice takes its group's dates along, so one key of each group is enough.
+- A client with a timeout of 100 ms gave up mark after mark while a link was cut. A capture now allows each call 4 s more.
+- Random faults hardly test the cut. Three planted bugs each survived 128 seeds, probably because all the cuts of a mark are within milliseconds. Each now has an exact schedule, and some seeds lose half of the news of a flip.

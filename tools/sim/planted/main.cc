@@ -13,6 +13,9 @@ int main(int argc, char** argv) {
       {"none", Bug::kNone},
       {"believe-one-witness", Bug::kBelieveOneWitness},
       {"count-ttl-from-group-time", Bug::kCountTtlFromGroupTime},
+      {"log-mark-late", Bug::kLogMarkLate},
+      {"split-batch-at-mark", Bug::kSplitBatchAtMark},
+      {"decide-without-asking", Bug::kDecideWithoutAsking},
       {"ignore-witness-clock", Bug::kIgnoreWitnessClock}};
   testing::InitGoogleTest(&argc, argv);
   if (argc != 2 || !bugs.contains(argv[1])) {
