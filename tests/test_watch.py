@@ -13,7 +13,6 @@ import subprocess
 import sys
 import threading
 
-import pytest
 from harness import (BAD_INPUT, BENCH, NO, PATIENTLY, REFUSED, ROAMTREE, ROOT, TIMEOUT_S,
                      assert_one_sentence, lines, wait_until)
 from spread import FILLER, ROWS, SMALL_NODES, apart, by_group, text_of
