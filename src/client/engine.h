@@ -158,6 +158,8 @@ class Engine final : public Process, private walk::Caller {
   void change_standby(pb::StandbyChange change, Callback done) {
     mark_taker_.change_standby(std::move(change), settings_.options.timeout, std::move(done));
   }
+  // Every later attempt at a write has this fence (cli/standby.h).
+  void set_fence(uint64_t fence) { fence_ = fence; }
   void take_mark(Duration timeout, MarkTaker::Callback done) {
     mark_taker_.take(timeout, std::move(done));
   }
@@ -267,6 +269,7 @@ class Engine final : public Process, private walk::Caller {
   Pings pings_{discovery_, settings_.input_error, callback_guard_};
   Locator locator_{clock_, random_, transport_, directory_};
   MarkTaker mark_taker_{clock_, random_, transport_, directory_};
+  uint64_t fence_ = 0;
   walk::Walker walker_;
   Windows windows_{settings_.windows};
   // The groups that are known to have lost keys since the last turn.

@@ -132,6 +132,7 @@ void Engine::attempt(PendingCall& pending) {
   // A cancellation has the request ID and the nonce of another call.
   const bool is_new_write = traits.changes_state && continuation_.write().nonce() == 0;
   if (is_new_write) continuation_.mutable_write()->set_nonce(pending.nonce);
+  if (fence_ != 0 && is_new_write) continuation_.mutable_write()->set_fence(fence_);
   // The fault may lie with any home on the way. Going to each in turn shows the client which.
   if (pending.timeouts + pending.refusals > 0 || pending.write.home_time ||
       abandoned_writes_.is_following_any()) {

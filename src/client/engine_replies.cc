@@ -63,8 +63,11 @@ void Engine::deliver(pb::Reply& reply) {
       return finish(*pending, Outcome::kBadInput,
                     "The server could not read the request; use a client of its version.");
     case pb::Reply::ID_REUSED:
-      return finish(*pending, Outcome::kBadInput,
-                    "That request ID was used for a different write to this key; use a new one.");
+      return finish(
+          *pending, Outcome::kBadInput,
+          fence_ != 0
+              ? "Another restore has fed this standby or has taken over."
+              : "That request ID was used for a different write to this key; use a new one.");
     case pb::Reply::ID_TOO_OLD:
       if (reply.acknowledged() && reply.call() == pending->on_wire() && pending->write.session) {
         pending->write.session->is_shared = true;

@@ -46,6 +46,7 @@ Group::Group(GroupId id, tree::NodeSource& nodes, std::string_view bytes)
   rescue_ = saved.rescue();
   is_closed_ = saved.closed();
   unfinished_restores_ = saved.unfinished_restores();
+  fence_ = saved.fence();
   earliest_expiry_ms_ = owned_branches_.earliest_expiry();
 }
 
@@ -66,6 +67,7 @@ std::string Group::save() const {
   if (!intents_.empty()) intents_.export_to(*saved.mutable_intents(), KeyRange{});
   *saved.mutable_directory() = directory_;
   if (rescue_.era() != 0 || rescue_.went_back()) *saved.mutable_rescue() = rescue_;
+  saved.set_fence(fence_);
   if (!unfinished_restores_.restores().empty()) {
     *saved.mutable_unfinished_restores() = unfinished_restores_;
   }
@@ -357,6 +359,7 @@ bool Group::adopt(const pb::Command::Adopt& adoption, tree::Edit& edit) {
   }
   if (!planted(Bug::kDropIntentsInMove)) intents_.import_from(slice.intents());
   time_.import_from(slice);
+  fence_ = std::max(fence_, slice.fence());
   if (group::has_holds(slice)) hold_shift_.import_from(slice, time_.now_ms());
   rows_ += row_change;
   *outcome.mutable_route() = routing::make_route(owned->branch.range, {id_, owned->epoch});

@@ -86,6 +86,7 @@ LoggedWrite LoggedWrite::of(std::string_view key, const pb::Write& write, uint64
                    .nonce = write.nonce(),
                    .ttl_ms = write.ttl_ms(),
                    .ttl_from_ms = ttl_from_ms,
+                   .fence = write.fence(),
                    .coordination = write.coordination(),
                    .leaf_version = write.has_leaf() ? &write.leaf() : nullptr};
   if (write.has_if_value()) view.if_value = write.if_value();
@@ -156,6 +157,7 @@ pb::Command to_command(const LoggedWrite& write, uint64_t time_ms) {
   if (write.if_value) copy.set_if_value(std::string(*write.if_value));
   copy.set_ttl_ms(write.ttl_ms);
   copy.set_nonce(write.nonce);
+  copy.set_fence(write.fence);
   copy.set_coordination(std::string(write.coordination));
   if (write.has_caller_id()) {
     copy.set_caller_id(std::string(write.caller_id));

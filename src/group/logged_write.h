@@ -6,7 +6,7 @@
 // Each write in it is still applied by itself, in order, and has a result of its own.
 //
 // walk/operation.h says which kinds of write fit. The others are logged singly, as a pb::Command.
-// So are versioned writes, and all writes in logs from before feature level 2.
+// So are versioned and fenced writes, and all writes in logs from before feature level 2.
 #pragma once
 
 #include <cstdint>
@@ -50,6 +50,7 @@ struct LoggedWrite {
   uint64_t nonce = 0;
   uint64_t ttl_ms = 0;
   uint64_t ttl_from_ms = 0;
+  uint64_t fence = 0;
   std::string_view coordination;
   // Null unless the write is versioned.
   const pb::NodeVersion* leaf_version = nullptr;
@@ -58,7 +59,9 @@ struct LoggedWrite {
   NodeId leaf_hint = kNoNode;
 
   bool has_caller_id() const { return !caller_id.empty(); }
-  bool fits_in_batch() const { return traits().fits_in_batch && leaf_version == nullptr; }
+  bool fits_in_batch() const {
+    return traits().fits_in_batch && leaf_version == nullptr && fence == 0;
+  }
   walk::Traits traits() const { return walk::traits_of(kind); }
   KeyRanges keys_touched() const { return walk::keys_touched(kind, key, value); }
   bool operator==(const LoggedWrite&) const = default;

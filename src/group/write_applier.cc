@@ -82,6 +82,7 @@ bool WriteApplier::apply(const LoggedWrite& write, tree::Edit& edit, ApplyResult
   if (write.kind == pb::Write::BAR_DATES) {
     time_.bar_restored({std::string(write.key), owned->branch.range.high}, write.value);
     if (level_ >= kCarefulLoads) note_restore(write.value, unfinished_restores_);
+    if (level_ >= kMarks) fence_ = std::max(fence_, write.fence);
   }
   if (target.changed) {
     const uint64_t earliest_before = owned->branch.summary.earliest_expiry;
@@ -209,6 +210,7 @@ bool WriteApplier::would_answer_unrun(const LoggedWrite& write) const {
 }
 
 // Answers a write that must not run: its ID has a record, may have had one, or is from the future.
+// Or it is from a feeder that has been fenced off.
 WriteApplier::IdCheck WriteApplier::check_request_id(const LoggedWrite& write,
                                                      ApplyResult& apply_result) const {
   switch (retry_records_.find(nodes_, write, apply_result.result)) {
@@ -237,6 +239,10 @@ WriteApplier::IdCheck WriteApplier::check_request_id(const LoggedWrite& write,
     return IdCheck::kAnswered;
   }
 
+  if (write.fence != 0 && write.fence < fence_) {
+    apply_result.status = pb::Reply::ID_REUSED;
+    return IdCheck::kAnswered;
+  }
   apply_result.acknowledged = retry_records_.is_acknowledged(write);
   if (time_.is_too_old(write.key, request_date_ms(write)) || apply_result.acknowledged) {
     RT_REACHED("home: an ID was too old to run");

@@ -62,6 +62,7 @@ class WriteApplier {
     Intents& intents;
     const Marks& marks;
     pb::Restores& unfinished_restores;
+    uint64_t& fence;
     ChangeStream& stream;
     UntouchedSlices& untouched_slices;
   };
@@ -78,6 +79,7 @@ class WriteApplier {
         intents_(parts.intents),
         marks_(parts.marks),
         unfinished_restores_(parts.unfinished_restores),
+        fence_(parts.fence),
         stream_(parts.stream),
         untouched_slices_(parts.untouched_slices) {}
 
@@ -113,6 +115,7 @@ class WriteApplier {
   Intents& intents_;
   const Marks& marks_;
   pb::Restores& unfinished_restores_;
+  uint64_t& fence_;
   ChangeStream& stream_;
   UntouchedSlices& untouched_slices_;
 

@@ -44,7 +44,7 @@ constexpr Permission kPermissions[] = {
     {kReadOnly, "MarkQuery", "nonce wanted_after"},
     {kReadWrite, "MarkQuery", "standby_change"},
     {kReadWrite, "StandbyChange", "from to"},
-    {kReadWrite, "Standby", "series number time_ms low high next_number"},
+    {kReadWrite, "Standby", "series number time_ms low high next_number fence replaces"},
     {kServer, "ControlMessage", "mark_answer"},
     {kServer, "ControlMessage", "topology_notice"},
 
@@ -59,7 +59,7 @@ constexpr Permission kPermissions[] = {
     {kServer, "Continuation", "path detoured owner priority began_by_ms"},
 
     {kReadWrite, "Write", "kind value if_value session_id caller_id leaf"},
-    {kReadWrite, "Write", "ttl_ms if_present return_previous if_absent"},
+    {kReadWrite, "Write", "ttl_ms if_present return_previous if_absent fence"},
     {kReadWrite, "Write.Kind", "PUT INSERT DELETE LOAD BAR_DATES"},
     {kReadWrite, "Write", "nonce may_lose_unlogged"},
     {kReadWrite, "Write.Kind", "CANCEL"},
