@@ -1,7 +1,8 @@
 # S1: a sudden surge is sometimes spread over servers later than its tests ask
 
-**Status: partly fixed.** This is a matter of speed: no answer is wrong, and no call fails. It was so before, and [confirming reads](L6-paused-home-reads-stale.md) made it more common. That fix stays.
-Two of the three tests are strict again. The limit of latency in the third is expected to fail.
+**Status: fixed in the simulator, and lessened on real machines,** by [dealing a surge out](openings.md). It was a matter of speed: no answer was wrong, and no call failed.
+`Opening.IsWithinTheLimitAfterAQuarterOfASecond` replaces `Plan.AHome…`, with the same excess of demand and the same limits, on eight seeds with relays and without. It charges a server for its operations, but not for packets or moves.
+The two tests of `PlanOfASurge` now bound each home's load, where they counted homes, since a surge is spread wide on purpose. The rest of this entry is from before that.
 
 ## How it showed
 

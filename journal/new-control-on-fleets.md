@@ -22,7 +22,7 @@ Latencies are lookup / write, in ms, and "settled" is the writes' p99 in the sec
 | | 13f61e1, relative prices | `onsale` | 24 | 17 / 24 | 52 to 71 | 736 | 1,779 |
 | | 72a7bf6 | `drop` | 28 | 16 / 23 | 32 to 53, and two over 100 | **544** | 0 |
 | | 13f61e1, relative prices | `drop` | 28 | 15 / 21 | 27 to 52, and two of 210 | **2,104** | 0 |
-| 46 | A draft of [quicker openings](openings.md) | `drop` | 14 | 30 / 42 | 28 to 52 | 3,279 | 0 |
+| 46 | A draft of [quicker openings](openings-before-relays.md) | `drop` | 14 | 30 / 42 | 28 to 52 | 3,279 | 0 |
 | | That, with a pool | `drop` | 14 | 19 / 26 | 30 to 61 | 1,129 | 0 |
 | | The pool, without the draft's count of callers | `drop` | 14 | 17 / 24 | 32 to 56 | 1,630 | 0 |
 | | The draft | `onsale` | 8 | 27 / 38 | 77 to 111 | | 1,957 |

@@ -26,6 +26,11 @@ Delay was a wrong guess: one stall of a home multiplies its price, and buys many
 
 At first congestion made only a home's reads dearer. On the fleet at 6M, clients behind relays then began to mirror. It now weights all of a home's prices, and a change is charged for each check that carries it.
 
+Near capacity that was not enough. At 1.7M on a quiet machine every server was 90% busy, a quarter of the reads were mirrored, and the median was 5.8 ms against 2.7 under `route`.
+So a range with over 1.5 changes for each of a holder's reads is now mirrored only while its home is congested. That run was not repeated afterwards.
+
+`ShiftingMix` shows that a near reader follows a change of mix within a second. With a round trip of 2 ms and an idle home the choice is close, and 4 to 12% of its reads were mirrored.
+
 ## Where fetching wins
 
 12 servers, 100 clients, a round trip of 2 ms, for 3 s. These are rates served under overload, and not capacities: none was within 50 ms.

@@ -20,6 +20,8 @@ constexpr float kLeastSlowness = 0.7F;
 constexpr float kMostSlowness = 2;
 // One report tells of a few milliseconds, and ranges would follow its noise.
 constexpr float kWeightOfReport = 0.05F;
+// This share of its neighbours' mean load counts against a server that might be given work.
+constexpr float kWeightOfNeighbours = 0.25F;
 // Up to this much more than twice the median, what a host takes is chance.
 constexpr float kChanceTheft = 0.05F;
 
@@ -89,11 +91,13 @@ void Offers::plan(const pb::Directory& directory) {
   std::vector<float> thefts;
   // A machine's servers share its cores and its network.
   std::map<std::string_view, float> machine_load;
+  std::map<std::string_view, float> machine_servers;
   for (const auto& [id, server] : cluster_view_.present()) {
     loads.push_back(server.load);
     thefts.push_back(server.stolen);
     delays_ms.push_back(static_cast<float>((server.signal.late + server.signal.network) / 1.0ms));
     machine_load[server.self.machine()] += server.load;
+    machine_servers[server.self.machine()]++;
   }
   all_.clear();
   common_.Clear();
@@ -112,7 +116,11 @@ void Offers::plan(const pb::Directory& directory) {
   const float usual_theft = 2 * median(thefts) + kChanceTheft;
   for (Offer& offer : offers) {
     offer.set_unusual_theft(std::max(0.0F, heard(offer).stolen - usual_theft));
-    offer.mutable_load()->set_load(heard(offer).load);
+    const std::string_view machine = heard(offer).self.machine();
+    const float beside =
+        (machine_load[machine] - heard(offer).load) / std::max(machine_servers[machine] - 1, 1.0F);
+    offer.mutable_load()->set_load(heard(offer).load +
+                                   kWeightOfNeighbours * std::min(beside, 1.0F));
     offer.mutable_load()->set_work(heard(offer).work);
     offer.set_slowness(slowness_.at(PeerId{offer.server()}));
     if (static_cast<size_t>(common_.offers_size()) < 2 * kMostOffered)

@@ -238,6 +238,15 @@ TEST_F(PlanTest, ASurgeIsDealtOutWideEnoughForTwiceItsEstimate) {
   }
 }
 
+TEST_F(PlanTest, ASurgeIsNotCutIntoCrumbs) {
+  add_servers(40, 0.05F);
+  Situation again = sample(1.2F, evenly_over(40));
+  again.branches.front().is_loose = true;
+  EXPECT_LE(deal_out(again, settings).moves.size(), 5U);
+  servers.front().load = 1;
+  EXPECT_LE(deal_out(sample(0.2F, evenly_over(40)), settings).moves.size(), 2U);
+}
+
 TEST_F(PlanTest, ASurgeStaysIfItIsOneKeyOrNobodyHasRoom) {
   add_servers(10, 0.85F);
   EXPECT_TRUE(deal_out(sample(3, evenly_over(220)), settings).moves.empty());
@@ -286,6 +295,16 @@ TEST_F(JoinTest, ALooseBranchIsJoinedOnceItIsColdAndTheSoonerTheSmallerItIs) {
   EXPECT_LT(time_to_join(64, true), 1min);
   EXPECT_EQ(time_to_join(1, true, 0.05F), 5min);
   EXPECT_EQ(time_to_join(64, false), 5min);
+}
+
+TEST_F(JoinTest, AServerWithTrafficTidiesOneBranchAtATime) {
+  Situation situation = sample(0.1F, evenly_over(10));
+  const Situation::Target neighbour{servers[1].groups[0], servers[1].id};
+  for (uint64_t leaf = 1; leaf < 100; leaf += 2)
+    situation.branches.push_back({kFirstGroup, {key(leaf), key(leaf + 1)}, 1, true, neighbour});
+  size_t joins = 0;
+  for (int round = 0; round < 90; round++) joins += rent_or_buy.decide(situation, 100ms).size();
+  EXPECT_EQ(joins, 3U);
 }
 
 TEST_F(JoinTest, AHotBranchIsNotJoinedToANeighbourThatItWouldFill) {

@@ -38,6 +38,7 @@ std::vector<Move> RentOrBuy::decide_spread(const Situation& situation, float sec
 }
 
 std::vector<Move> RentOrBuy::decide_joins(const Situation& situation, float seconds) {
+  seconds_until_tidying_ -= seconds;
   const auto before = std::exchange(saved_by_joining_, {});
   std::vector<Move> moves;
   for (const Situation::Branch& branch : situation.branches) {
@@ -46,14 +47,19 @@ std::vector<Move> RentOrBuy::decide_joins(const Situation& situation, float seco
     float& saved = saved_by_joining_[branch.range.low];
     const auto earlier = before.find(branch.range.low);
     if (earlier == before.end()) continue;
-    saved =
-        std::max(0.0F, earlier->second + seconds * saving_of({&*move, 1}, situation, settings_));
+    const float saving = saving_of({&*move, 1}, situation, settings_);
+    saved = std::max(0.0F, earlier->second + seconds * saving);
     const float cost = cost_of({&*move, 1}, situation, settings_);
     // A branch that is leaving cannot be joined, so of two neighbours only one goes at a time.
     const auto is_beside = [&](const Move& other) {
       return other.range.high == move->range.low || other.range.low == move->range.high;
     };
     if (saved < cost || std::ranges::any_of(moves, is_beside)) continue;
+    // Slices that cooled together pay together, and so many moves at once would make calls late.
+    if (saving < kNegligibleWork && situation.self().work > kNegligibleWork) {
+      if (seconds_until_tidying_ > 0) continue;
+      seconds_until_tidying_ = static_cast<float>(settings_.join_after / 2.0s);
+    }
     // If the neighbour declines, it is asked again in half the time.
     saved = cost / 2;
     moves.push_back(*move);

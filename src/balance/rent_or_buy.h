@@ -34,6 +34,7 @@ class RentOrBuy {
   float could_have_saved_ = 0;
   // What joining each branch would have saved, by its low end.
   absl::btree_map<std::string, float> saved_by_joining_;
+  float seconds_until_tidying_ = 0;
 };
 
 }  // namespace roamtree::balance

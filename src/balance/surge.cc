@@ -15,6 +15,8 @@ using Server = Situation::Server;
 constexpr float kWorkPerSlice = 0.25F;
 // Callers tell of their queues only after a first answer, so a surge that seems small may be large.
 constexpr float kLeastSlices = 12;
+// However saturated its server is by packets or stalls, no smaller slice would help it.
+constexpr float kLeastWorkPerSlice = 0.1F;
 // A greater surge gets larger slices, since each costs its source a little time.
 constexpr float kMostSlices = 32;
 // A slice with less than this share of the usual work is not worth a move.
@@ -30,6 +32,13 @@ struct Slice {
   // With that of the scans that would come into it from the slice before.
   float work = 0;
 };
+
+float work_per_slice(const Situation& situation) {
+  const float work = situation.self().work;
+  const float usual = std::max(kWorkPerSlice, work / kMostSlices);
+  if (was_dealt_out_before(situation)) return usual;
+  return std::clamp(work / kLeastSlices, kLeastWorkPerSlice, usual);
+}
 
 // Cuts the pieces, in order, into slices of about the `wanted` work. One may have up to `most`, if
 // that spares many scans a boundary.
@@ -57,7 +66,9 @@ std::vector<Slice> cut(const Situation& situation, float wanted, float most) {
     slice.move.pages += piece.pages;
     slice.work += work;
   }
-  std::erase_if(slices, [&](const Slice& slice) { return slice.work < kLeastOfSlice * wanted; });
+  std::erase_if(slices, [&](const Slice& slice) {
+    return slice.work < std::max(kLeastOfSlice * wanted, kNegligibleWork);
+  });
   for (Slice& slice : slices) {
     if (slice.move.low == End::kCut)
       slice.work += situation.heat.work_crossing(slice.move.range.low);
@@ -124,7 +135,7 @@ class Dealer {
 SurgePlan deal_out(const Situation& situation, const PlanSettings& settings) {
   if (settings.comfortable_load >= 1) return {};
   const Server& self = situation.self();
-  const float wanted = std::clamp(kWorkPerSlice, self.work / kMostSlices, self.work / kLeastSlices);
+  const float wanted = work_per_slice(situation);
   std::vector<Slice> slices = cut(situation, wanted, settings.comfortable_load);
   std::ranges::stable_sort(slices, std::greater(), &Slice::work);
 
@@ -149,6 +160,14 @@ SurgePlan deal_out(const Situation& situation, const PlanSettings& settings) {
     plan.spares.push_back(*spare);
   }
   return plan;
+}
+
+bool was_dealt_out_before(const Situation& situation) {
+  float work = 0;
+  for (const Situation::Branch& branch : situation.branches) {
+    if (branch.is_loose) work += situation.heat.work_within(branch.range);
+  }
+  return work > situation.self().work / 2;
 }
 
 std::vector<KeyRange> hot_spans(const Situation& situation) {

@@ -21,6 +21,11 @@ struct SurgePlan {
 // Has no moves if no other server has room.
 SurgePlan deal_out(const Situation& situation, const PlanSettings& settings);
 
+// Whether most of the work is in slices that were moved for their traffic. While a backlog clears,
+// their homes see bursts that look like surges. If each cut its slice into a dozen again, the range
+// would soon be in single leaves. So such a surge must last, and is cut no finer than it needs.
+bool was_dealt_out_before(const Situation& situation);
+
 // The stretches of keys that have had traffic.
 std::vector<KeyRange> hot_spans(const Situation& situation);
 // Whether most of the work is where it was a round earlier. That of an appended tail, a queue or a

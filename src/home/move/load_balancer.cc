@@ -21,6 +21,7 @@ constexpr size_t kBranchesPerRefresh = 32;
 constexpr float kTolerance = 0.1F;
 // For this long after a surge was dealt out, callers may still state its demand to its old home.
 constexpr Duration kRerouting = 300ms;
+constexpr Duration kLastingSurge = 120ms;
 // In a surge, a target declines only what would saturate it in its turn.
 constexpr float kMostLoadInSurge = 0.9F;
 // Slices are planned this much smaller than they may be, since their sizes are only estimated.
@@ -44,10 +45,13 @@ Situation::Server read_offer(const pb::PlannerAdvice::Offer& offer, float own_sl
 }  // namespace
 
 void LoadBalancer::act(std::span<Home* const> homes, Instant now) {
+  if (!meter_.last_round().is_surge || now < quiet_until_) calm_at_ = now;
   if (now < quiet_until_) return;
   Situation situation = assess(homes, now);
   add_neighbours(situation, now);
   const std::vector<KeyRange> earlier = std::exchange(hot_spans_, hot_spans(situation));
+  const bool is_new_surge = meter_.last_round().is_surge && now < calm_at_ + kLastingSurge;
+  if (is_new_surge && was_dealt_out_before(situation)) return;
   if (has_stayed_in(earlier, situation) && spread_surge(situation, homes, now)) return;
   begin(rent_or_buy_.decide(situation, meter_.last_round().length), situation, homes, now);
 }

@@ -69,6 +69,8 @@ class LoadBalancer {
   // Those of the last round.
   std::vector<KeyRange> hot_spans_;
   Instant quiet_until_{};
+  // The end of the last round that was no surge.
+  Instant calm_at_{};
   absl::btree_map<PeerId, Expected> expected_;
   Instant refresh_routes_at_{};
   size_t refresh_offset_ = 0;
