@@ -72,7 +72,8 @@ Engine::Departure Engine::next_departure() {
   const PeerId relay = walker_.relays().usual();
   const Instant sent_at = transport_.last_sent_to(relay);
   const Duration gap = transport_.gap_to(relay);
-  return {sent_at + gap * 3 / 4, sent_at + gap};
+  // While answers are awaited, the relay's next packet will wake this client anyway.
+  return {sent_at + gap * 3 / 4, sent_at + (pending_calls_.size() > 0 ? gap * 3 / 2 : gap)};
 }
 
 void Engine::receive(LinkId from, std::string_view bytes) {

@@ -248,8 +248,13 @@ Instant Transport::flush() {
     // A packet that has reached a bound is full, and would only have requests refused meanwhile.
     const bool has_room = encoded_bytes_ < settings_.max_pending_bytes &&
                           peer.encoded.size() <= settings_.max_backlog_bytes;
-    if (now < peer.due_at - early && has_room) {
-      next_due = std::min(next_due, peer.due_at);
+    // The two ends take turns: if nothing has come since the last packet left, the next waits half
+    // a gap longer. So a slow machine gets fewer packets, and TCP sends fewer bare
+    // acknowledgements.
+    const bool is_peers_turn = peer.packet_at < peer.sent_at && peer.due_at > peer.sent_at;
+    const Instant due_at = is_peers_turn ? peer.sent_at + gap_to(peer) * 3 / 2 : peer.due_at;
+    if (now < due_at - early && has_room) {
+      next_due = std::min(next_due, due_at);
       return false;
     }
     if (peer.asks) peer.unanswered_since = std::min(peer.unanswered_since, now);

@@ -191,7 +191,17 @@ TEST_F(Batching, WhatCanWaitLeavesWithWhatCannotOrAfterAQuietGap) {
   EXPECT_EQ(post(kAtOnce), 0ns);
   EXPECT_EQ(network.last_sent.continuations_size(), 2);
   clock.elapsed += kGap;
+  hear({});
   EXPECT_EQ(post(kBatched), 0ns);
+}
+
+TEST_F(Batching, APacketWaitsHalfAGapLongerUnlessThePeerHasSpokenSinceTheLast) {
+  transport.set_cluster_gap(kGap);
+  post(kAtOnce);
+  clock.elapsed += kGap;
+  EXPECT_EQ(post(kBatched), kGap / 2);
+  hear({});
+  EXPECT_EQ(transport.flush(), kNever);
 }
 
 TEST_F(Batching, OnlyAClientStretchesItsGapWhenItIsWokenLate) {
