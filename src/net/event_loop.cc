@@ -1,6 +1,7 @@
 #include "net/event_loop.h"
 
 #include <algorithm>
+#include <thread>
 #include <utility>
 
 #include "net/fork_gate.h"
@@ -8,7 +9,9 @@
 namespace roamtree::net {
 
 EventLoop::EventLoop(const LoopSettings& settings)
-    : turns_(settings.pace), network_(settings.links, clock_, poller_, turns_) {}
+    : turns_(settings.pace), network_(settings.links, clock_, poller_, turns_) {
+  if (settings.may_spin) spinner_.emplace();
+}
 
 void EventLoop::post(Task task) {
   {
@@ -42,7 +45,11 @@ bool EventLoop::pause(Instant deadline) {
   const Instant began = clock_.now();
   if (began >= turns_.resume_at()) return true;
   const Instant until = std::min({turns_.resume_at(), network_.next_flush(), deadline});
-  sleep_for(until - began);
+  if (spinner_ && spinner_->should_spin(began, turns_.times(), turns_.pace())) {
+    while (clock_.now() < until) std::this_thread::yield();
+  } else {
+    sleep_for(until - began);
+  }
   // A turn taken at the deadline would just miss the work that the caller is about to bring.
   const Instant now = clock_.now();
   if (until > began) note_wake_up(until, now);

@@ -17,6 +17,7 @@ class Pacer {
   // Under load, turns begin `pace` apart. Zero never pauses.
   explicit Pacer(Duration pace) : pace_(pace) {}
   void set_pace(Duration pace) { pace_ = pace; }
+  Duration pace() const { return pace_; }
 
   // A turn began at `start` and found this many packets and tasks.
   void note_turn(Instant start, size_t arrivals);

@@ -47,6 +47,7 @@ class Turns {
   void cut_pause_short(Instant now) { pacer_.cut_pause_short(now); }
   void stop_pacing() { pacer_.stop(); }
 
+  Duration pace() const { return pacer_.pace(); }
   void set_pace(Duration pace) { pacer_.set_pace(std::min(pace, longest_pace_)); }
 
  private:
