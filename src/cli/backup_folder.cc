@@ -86,7 +86,12 @@ uint64_t BackupFolder::latest(std::optional<uint64_t> up_to_ms) const {
                     path_.string());
   }
   for (const auto& [number, files] : std::views::reverse(instants_)) {
-    if (files.time_ms <= up_to_ms.value_or(UINT64_MAX)) return number;
+    if (files.time_ms > up_to_ms.value_or(UINT64_MAX)) continue;
+    if (files.time_ms == up_to_ms || has(number + 1) || number == instants_.rbegin()->first) {
+      return number;
+    }
+    throw bad_input("{} lacks the changes numbered {}; copy that file, or give --at {}.",
+                    path_.string(), number + 1, format_time(files.time_ms));
   }
   throw bad_input("The first instant in {} is {}; give --at a later time.", path_.string(),
                   format_time(instants_.begin()->second.time_ms));

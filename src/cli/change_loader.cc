@@ -20,6 +20,13 @@ constexpr size_t kLoadsInFlight = 32;
 class ChangeLoader {
  public:
   explicit ChangeLoader(Client& client) : client_(client), eraser_(client) {}
+  ChangeLoader(const ChangeLoader&) = delete;
+  // After a failure, no load must be left to overwrite a later instant's rows.
+  ~ChangeLoader() {
+    for (const Load& load : loads_) {
+      if (load.result.valid()) load.result.wait();
+    }
+  }
 
   void erase(std::string key) { eraser_.erase(std::move(key)); }
 

@@ -22,6 +22,11 @@ class Eraser {
  public:
   // `client` must have its own thread.
   explicit Eraser(Client& client) : client_(client) {}
+  Eraser(const Eraser&) = delete;
+  // After a failure, no erase must be left to overtake what its caller writes next.
+  ~Eraser() {
+    for (const std::future<Result>& erase : in_flight_) erase.wait();
+  }
 
   void erase(std::string key) {
     if (in_flight_.size() == kErasesInFlight) await_oldest();

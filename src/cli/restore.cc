@@ -26,6 +26,12 @@ class Restore {
         replaces_(request.replace),
         range_(backup.clip(request.range())),
         backup_(backup) {}
+  // A standby's first.
+  Restore(Client& client, const pb::Standby& standby, CheckedBackup& backup)
+      : client_(client),
+        replaces_(standby.replaces()),
+        range_{standby.low(), standby.high()},
+        backup_(backup) {}
 
   void require_no_keys() {
     const pb::Restores unfinished = ask_for_dates(client_).unfinished();
@@ -186,15 +192,37 @@ std::unique_ptr<CheckedBackup> check_file(const RestoreRequest& request) {
   return backup;
 }
 
-void restore_checked(Client& client, const RestoreRequest& request, CheckedBackup& backup) {
+// With `follow`, returns the new standby's record.
+pb::Standby restore_checked(Client& client, const RestoreRequest& request, CheckedBackup& backup) {
   Restore job(client, request, backup);
   if (!request.replace && !request.only_absent) job.require_no_keys();
   if (request.at_ms || is_folder(request)) {
     print(fmt::format("The instant is {}.\n", format_time(backup.instant().time_ms())));
   }
-  if (request.dry_run) return job.print_changes();
-  if (request.replace) end_standby_over(client, backup.clip(request.range()));
+  if (request.dry_run) {
+    job.print_changes();
+    return {};
+  }
+  const KeyRange range = backup.clip(request.range());
+  if (request.replace) end_standby_over(client, range);
+  pb::Standby standby;
+  if (request.follow) standby = begin_standby(client, backup, range, request.replace);
   job.run();
+  if (request.follow) note_first_restore(client, standby);
+  return standby;
+}
+
+void carry_on(Client& client, const RestoreRequest& request, pb::Standby standby) {
+  require_fit(request, client, standby);
+  if (!request.dry_run) claim_standby(client, standby);
+  if (standby.number() == 0) {
+    const auto backup = BackupFolder(request.path).check(standby.next_number());
+    Restore job(client, standby, *backup);
+    if (request.dry_run) return job.print_changes();
+    job.run();
+    note_first_restore(client, standby);
+  }
+  feed_standby(client, request, standby);
 }
 
 // A folder may have grown since a restore from it was interrupted. That one is then finished.
@@ -228,20 +256,20 @@ void restore_folder(Client& client, const RestoreRequest& request) {
     require_another_cluster(client, folder.header());
     catch_stop_requests();
   }
-  if (!is_fed_from_it || request.replace || request.only_absent || request.at_ms) {
-    const auto backup = folder.check(choose_instant(client, request, folder));
-    const KeyRange range = backup->clip(request.range());
-    const bool is_over_standby = standby && range.overlaps({standby->low(), standby->high()});
-    if (is_over_standby ? !request.replace : standby && request.follow) {
-      throw bad_input(
-          "The cluster is a standby; take over first, by a restore of its folder with no flag, or "
-          "give --replace for its keys.");
-    }
-    restore_checked(client, request, *backup);
-    if (!request.follow) return;
-    standby = begin_standby(client, *backup, range);
+  if (is_fed_from_it && !request.replace && !request.only_absent && !request.at_ms) {
+    return carry_on(client, request, standby.value_or(pb::Standby()));
   }
-  feed_standby(client, request, standby.value_or(pb::Standby()));
+  auto backup = folder.check(choose_instant(client, request, folder));
+  const KeyRange range = backup->clip(request.range());
+  const bool is_over_standby = standby && range.overlaps({standby->low(), standby->high()});
+  if (is_over_standby ? !request.replace : standby && request.follow) {
+    throw bad_input(
+        "The cluster is a standby; take over first, by a restore of its folder with no flag, or "
+        "give --replace for its keys.");
+  }
+  const pb::Standby begun = restore_checked(client, request, *backup);
+  backup.reset();
+  if (request.follow) feed_standby(client, request, begun);
 }
 
 }  // namespace

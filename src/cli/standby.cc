@@ -1,6 +1,7 @@
 #include "cli/standby.h"
 
 #include <algorithm>
+#include <random>
 #include <thread>
 
 #include "admin/ownership_check.h"
@@ -32,15 +33,39 @@ std::optional<pb::Standby> ask_group_0(Client& client, const pb::StandbyChange& 
   return standby;
 }
 
-void change_record(Client& client, const pb::Standby* from, const pb::Standby* to) {
+Failure superseded() {
+  return bad_input(
+      "Another restore has fed this standby or has taken over, or a rescue has ended it; see "
+      "`roamtree status`.");
+}
+
+// Returns the record as it then is, which is empty if there is none.
+pb::Standby try_change(Client& client, const pb::Standby* from, const pb::Standby* to) {
   pb::StandbyChange change;
   if (from != nullptr) *change.mutable_from() = *from;
   if (to != nullptr) *change.mutable_to() = *to;
-  const pb::Standby now = ask_group_0(client, change, /*must_know=*/true).value_or(pb::Standby());
-  if (serialize(now) == serialize(change.to())) return;
-  throw bad_input(
-      "Another restore has fed this standby or has taken over, or a rescue has ended it; see "
-      "`roamtree status`.");
+  return ask_group_0(client, change, /*must_know=*/true).value_or(pb::Standby());
+}
+
+void change_record(Client& client, const pb::Standby* from, const pb::Standby* to) {
+  const std::string wanted = to != nullptr ? serialize(*to) : "";
+  if (serialize(try_change(client, from, to)) != wanted) throw superseded();
+}
+
+void use_fence(Client& client, uint64_t fence) {
+  RequestDates::on_engine(client, [&](client::Engine& engine, const Client::Callback& done) {
+    engine.set_fence(fence);
+    done({});
+  });
+}
+
+// Its low half is random, so that of two rivals only one finds its own in the record.
+uint64_t fence_above(uint64_t fence) { return ((fence | UINT32_MAX) + 1) | std::random_device()(); }
+
+// This also raises the fence of each group that it visits to the client's.
+void bar(Client& client, const pb::DateSet& dates) {
+  const Result result = RequestDates::bar(client, serialize(dates));
+  if (!result.ok()) throw Failure(result.outcome, result.message);
 }
 
 class Feeder {
@@ -49,6 +74,7 @@ class Feeder {
       : client_(client), path_(std::move(folder)), record_(std::move(standby)) {}
 
   void follow() {
+    bar(client_, {});
     report();
     while (!is_stop_requested) {
       const auto began = std::chrono::steady_clock::now();
@@ -63,13 +89,13 @@ class Feeder {
       std::this_thread::sleep_for(pause);
     }
     if (record_.next_number() != record_.number()) catch_up(BackupFolder(path_));
-    bar_used_dates();
+    bar_used_dates(record_.number());
   }
 
   void take_over() {
     const BackupFolder folder(path_);
+    bar_used_dates(require_no_gap(folder));
     if (!catch_up(folder)) report();
-    bar_used_dates();
     change_record(client_, &record_, nullptr);
     print("It is a standby no longer, and may be written to.\n");
   }
@@ -83,11 +109,27 @@ class Feeder {
         format_time(changes ? changes->instant().time_ms() : record_.time_ms())));
   }
 
+  // Returns the folder's last instant.
+  uint64_t require_no_gap(const BackupFolder& folder) const {
+    const uint64_t last = last_before_gap(folder);
+    if (last == folder.latest()) return last;
+    check_changes(folder);
+    throw bad_input(
+        "{} lacks the changes numbered {}, but has later files; copy that one, or move those away "
+        "to take over without them.",
+        path_, last + 1);
+  }
+
  private:
-  // Null if there are none. A folder that is being copied may have later files after a gap.
-  std::unique_ptr<CheckedBackup> check_changes(const BackupFolder& folder) const {
+  uint64_t last_before_gap(const BackupFolder& folder) const {
     uint64_t last = record_.next_number();
     while (folder.has_changes(last + 1)) last++;
+    return last;
+  }
+
+  // Null if there are none. A folder that is being copied may have later files after a gap.
+  std::unique_ptr<CheckedBackup> check_changes(const BackupFolder& folder) const {
+    const uint64_t last = last_before_gap(folder);
     if (last == record_.number() && folder.has(last)) return nullptr;
     if (!folder.has_changes(record_.number() + 1)) {
       throw bad_input(
@@ -127,18 +169,16 @@ class Feeder {
   }
 
   // So that no retry of a write in the other cluster runs again here.
-  void bar_used_dates() {
-    pb::DateSet dates = CheckedBackup(std::vector{BackupFolder(path_).file_of(record_.number())})
-                            .instant()
-                            .used_dates();
+  void bar_used_dates(uint64_t number) {
+    pb::DateSet dates =
+        CheckedBackup(std::vector{BackupFolder(path_).file_of(number)}).instant().used_dates();
     pb::Restore& restore = *dates.mutable_restore();
-    restore.set_backup(record_.series() + record_.number());
+    restore.set_backup(record_.series() + number);
     restore.set_low(record_.low());
     restore.set_high(record_.high());
     for (const bool has_finished : {false, true}) {
       restore.set_finished(has_finished);
-      const Result result = RequestDates::bar(client_, serialize(dates));
-      if (!result.ok()) throw Failure(result.outcome, result.message);
+      bar(client_, dates);
       dates.clear_intervals();
     }
   }
@@ -172,31 +212,63 @@ void require_another_cluster(Client& client, const pb::BackupHeader& header) {
   throw bad_input("A cluster cannot be its own standby; give --cluster the standby's addresses.");
 }
 
-pb::Standby begin_standby(Client& client, const CheckedBackup& backup, const KeyRange& range) {
+pb::Standby begin_standby(Client& client, const CheckedBackup& backup, const KeyRange& range,
+                          bool replaces) {
+  const pb::DateSet found = ask_for_dates(client);
   pb::Standby standby;
+  standby.set_fence(fence_above(found.fences().empty() ? 0 : std::ranges::max(found.fences())));
+  standby.set_replaces(replaces);
   standby.set_series(backup.header().series());
-  standby.set_number(backup.number());
   standby.set_next_number(backup.number());
   standby.set_time_ms(backup.instant().time_ms());
   standby.set_low(range.low);
   standby.set_high(range.high);
   change_record(client, nullptr, &standby);
+  use_fence(client, standby.fence());
   return standby;
 }
 
-void end_standby_over(Client& client, const KeyRange& range) {
-  const std::optional<pb::Standby> standby = find_standby(client, /*must_know=*/false);
-  if (standby && range.overlaps({standby->low(), standby->high()})) {
-    change_record(client, &*standby, nullptr);
+void note_first_restore(Client& client, pb::Standby& standby) {
+  const pb::Standby before = standby;
+  standby.set_number(standby.next_number());
+  change_record(client, &before, &standby);
+}
+
+void claim_standby(Client& client, pb::Standby& standby) {
+  while (true) {
+    pb::Standby claimed = standby;
+    claimed.set_fence(fence_above(standby.fence()));
+    standby = try_change(client, &standby, &claimed);
+    if (standby.fence() == claimed.fence()) return use_fence(client, claimed.fence());
+    if (standby.series() != claimed.series() || standby.low() != claimed.low() ||
+        standby.high() != claimed.high()) {
+      throw superseded();
+    }
   }
 }
 
-void feed_standby(Client& client, const RestoreRequest& request, const pb::Standby& standby) {
+void end_standby_over(Client& client, const KeyRange& range) {
+  std::optional<pb::Standby> standby = find_standby(client, /*must_know=*/false);
+  if (!standby || !range.overlaps({standby->low(), standby->high()})) return;
+  claim_standby(client, *standby);
+  bar(client, {});
+  change_record(client, &*standby, nullptr);
+  use_fence(client, 0);
+}
+
+void require_fit(const RestoreRequest& request, Client& client, const pb::Standby& standby) {
   const KeyRange fed{standby.low(), standby.high()};
   if (!difference_of({fed}, {request.range()}).empty()) {
     throw bad_input("The cluster is a standby for the keys {}; leave out --from and --to.",
                     admin::in_words(fed));
   }
+  if (request.follow) return;
+  pb::Standby restored = standby;
+  if (standby.number() == 0) restored.set_number(standby.next_number());
+  Feeder(client, request.path, restored).require_no_gap(BackupFolder(request.path));
+}
+
+void feed_standby(Client& client, const RestoreRequest& request, const pb::Standby& standby) {
   Feeder feeder(client, request.path, standby);
   if (request.dry_run) return feeder.print_changes();
   request.follow ? feeder.follow() : feeder.take_over();

@@ -7,6 +7,11 @@
 // second at least. To *take over* is to do that once more, and to drop the record.
 // A rescue drops it too, since it may lose changes that had been applied.
 //
+// A feeder that was thought dead may wake in the middle of an instant. So each process first puts
+// a higher *fence* in the record, and raises that of every group in the range to it. A slice takes
+// its source's fence along. All the process's writes have its fence, and a group runs none that has
+// a lower one than its own.
+//
 // Each function's client must have its own thread.
 #pragma once
 
@@ -23,8 +28,16 @@ namespace roamtree::cli {
 std::optional<pb::Standby> find_standby(Client& client, bool must_know);
 // Throws a Failure if the backup is of the client's own cluster, which has answered.
 void require_another_cluster(Client& client, const pb::BackupHeader& header);
-// Records that this range now holds the backup's instant.
-pb::Standby begin_standby(Client& client, const CheckedBackup& backup, const KeyRange& range);
+// Records that this client is about to restore the backup's instant in this range.
+pb::Standby begin_standby(Client& client, const CheckedBackup& backup, const KeyRange& range,
+                          bool replaces);
+// Records that it has done so.
+void note_first_restore(Client& client, pb::Standby& standby);
+// Throws a Failure if the request is for too few keys, or would take over short of its folder's
+// end.
+void require_fit(const RestoreRequest& request, Client& client, const pb::Standby& standby);
+// Gives the record and the client a new fence, which the groups get with the client's next bar.
+void claim_standby(Client& client, pb::Standby& standby);
 // Drops the record if it is about any of these keys.
 void end_standby_over(Client& client, const KeyRange& range);
 // With `follow`, applies each new instant until SIGTERM or SIGINT. Otherwise it takes over.
