@@ -12,6 +12,7 @@ int main(int argc, char** argv) {
   const std::map<std::string_view, Bug> bugs = {
       {"none", Bug::kNone},
       {"believe-one-witness", Bug::kBelieveOneWitness},
+      {"complete-marks-past-pins", Bug::kCompleteMarksPastPins},
       {"count-ttl-from-group-time", Bug::kCountTtlFromGroupTime},
       {"log-mark-late", Bug::kLogMarkLate},
       {"split-batch-at-mark", Bug::kSplitBatchAtMark},
