@@ -38,7 +38,7 @@ Those without a figure were judged by argument.
 
 ## Whether the tests can fail
 
-Three bugs were planted, and the simulator caught each within 20 seeds: a resolution's changes are dropped, a slice leaves its subscriptions behind, and a lost cursor skips to the end.
+Three bugs were planted, and the simulator caught each within 20 seeds: a resolution's changes are dropped, a slice leaves its subscriptions behind, and a lost cursor skips to the end. After later changes the second escaped 134 seeds, so a story must now catch it.
 A fourth, `complete-marks-past-pins`, calls a mark complete while an earlier intent is unresolved. It escaped 370 seeds, since a resolution must be delayed for as long as a whole mark takes. A story holds the resolution instead.
 
 ## What it costs

@@ -137,30 +137,13 @@ TEST_F(MarkStory, OnlyOneFeederChangesAStandbysRecord) {
   }
 }
 
-// A backup has copied the empty index, and its mark is kept from flipping.
-class BackupStory : public MarkStory {
+class CaptureStory : public MarkStory {
  protected:
-  void SetUp() override {
-    MarkStory::SetUp();
-    ASSERT_TRUE(run({S::get(keys[0]), S::get(keys[1])}).ok());
-    cluster.wait(1s);
-    arming_ = &hold_arming_of(groups[1]);
+  void begin_capture() {
     bob.host().post([this] {
       capture_ = std::make_unique<backup::Capture>(bob.engine(), client::StreamPlace(KeyRange()),
                                                    std::nullopt);
     });
-    ASSERT_TRUE(cluster.wait_for(*arming_));
-    cluster.wait(30ms);
-  }
-
-  void flip() {
-    arming_->release();
-    ASSERT_TRUE(
-        cluster.wait_for(cluster.intercept([this, is_first = true](const Message& message) mutable {
-          return message.move().mark().standing().has_cut() &&
-                 GroupId{message.move().sender().group()} == groups[1] &&
-                 std::exchange(is_first, false);
-        })));
   }
 
   std::vector<std::string> saved_keys() {
@@ -179,8 +162,47 @@ class BackupStory : public MarkStory {
   }
 
  private:
-  Trap* arming_ = nullptr;
   std::unique_ptr<backup::Capture> capture_;
+};
+
+TEST_F(CaptureStory, HasTheWriteBeforeOneThatASlowScanFound) {
+  Trap& last_rows = cluster.intercept([](const Message& message) {
+    return message.continuation().has_read_changes() && message.continuation().key() >= "t";
+  });
+  begin_capture();
+  ASSERT_TRUE(cluster.wait_for(last_rows));
+  cluster.wait(1s);
+  ASSERT_TRUE(run({S::put("a", "held")}).ok());
+  ASSERT_TRUE(run({S::put("t", "paid")}).ok());
+  last_rows.release();
+  EXPECT_EQ(saved_keys(), (std::vector<std::string>{"a", "t"}));
+}
+
+// A backup has copied the empty index, and its mark is kept from flipping.
+class BackupStory : public CaptureStory {
+ protected:
+  void SetUp() override {
+    MarkStory::SetUp();
+    ASSERT_TRUE(run({S::get(keys[0]), S::get(keys[1])}).ok());
+    cluster.wait(1s);
+    arming_ = &hold_arming_of(groups[1]);
+    begin_capture();
+    ASSERT_TRUE(cluster.wait_for(*arming_));
+    cluster.wait(30ms);
+  }
+
+  void flip() {
+    arming_->release();
+    ASSERT_TRUE(
+        cluster.wait_for(cluster.intercept([this, is_first = true](const Message& message) mutable {
+          return message.move().mark().standing().has_cut() &&
+                 GroupId{message.move().sender().group()} == groups[1] &&
+                 std::exchange(is_first, false);
+        })));
+  }
+
+ private:
+  Trap* arming_ = nullptr;
 };
 
 TEST_F(BackupStory, HasNoWriteWithoutTheOneBefore) {

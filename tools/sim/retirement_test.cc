@@ -2,6 +2,7 @@
 // must neither wait for it nor go wrong.
 #include <gtest/gtest.h>
 
+#include "home/group_state_machine.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -46,6 +47,12 @@ class Retirement : public testing::Test {
   Trap& lose_outcomes() {
     return cluster.intercept([target = doomed](const Message& message) {
       return message.move().has_outcome() && GroupId{message.move().sender().group()} == target;
+    });
+  }
+  bool has_closed() {
+    return std::ranges::any_of(cluster.servers(), [&](SimulatedServer& server) {
+      const auto* replica = server.running() ? server.process().replicas().find(doomed) : nullptr;
+      return replica != nullptr && home::group_of(*replica).is_closed();
     });
   }
   void back_up(const Servers& servers) {
@@ -120,6 +127,25 @@ TEST_F(Retirement, ASourceWhoseOffersWereLostTakesItsSliceBack) {
   ASSERT_TRUE(cluster.wait_for(offers));
   shrink();
   EXPECT_TRUE(bob.get("seat map").ok());
+  expect_all_to_be_well(cluster);
+}
+
+TEST_F(Retirement, AnOfferThatComesAfterTheCloseIsRefused) {
+  // Had the group taken the slice, it could not pass it on before it was unlisted.
+  cluster.intercept([&](const Message& message) {
+    return message.move().has_ask() && GroupId{message.move().sender().group()} == doomed;
+  });
+  int late_offers = 0;
+  const Trap& offers = cluster.intercept([&](const Message& message) {
+    if (!is_offer(message) || GroupId{message.move().to_group()} != doomed) return false;
+    if (has_closed()) late_offers++;
+    return late_offers == 0;
+  });
+  ASSERT_TRUE(cluster.begin_move(seats, doomed));
+  ASSERT_TRUE(cluster.wait_for(offers));
+  shrink();
+  ASSERT_GT(late_offers, 0);
+  ASSERT_TRUE(bob.get("seat map").ok());
   expect_all_to_be_well(cluster);
 }
 
