@@ -41,13 +41,17 @@ Anchoring::Bounds Anchoring::bounds() const {
 Anchoring::Bounds Anchoring::vouched_for(const Votes& cast, const Bounds& time) const {
   if (!time.is_synchronised || !timekeeping_.has_synchronised_lead_ms()) return time;
   const int64_t lead_ms = timekeeping_.synchronised_lead_ms();
+  // Each wall clock speaks only for itself, or one wrong machine could vouch for its own vote.
+  const int64_t vouched_ms = cast.reached_by_most([&](const Votes::Vote& vote) {
+    const int64_t vote_ms = is_bounded(*vote.clock) ? vote.most_ahead_ms() : vote.least_ahead_ms();
+    return vote_ms + vote.wall_lead_ms() - lead_ms;
+  });
   for (const Votes::Vote& vote : cast.all()) {
     const int64_t excess_ms = std::max<int64_t>(lead_ms - vote.wall_lead_ms(), 0);
     const Bounds later{vote.least_ahead_ms() - excess_ms, vote.most_ahead_ms() - excess_ms,
                        vote.wall_lead_ms() + excess_ms, vote.clock->stamp.is_synchronised};
     const int64_t gain_ms = later.least_ms - time.most_ms;
-    if (later.is_synchronised && gain_ms > kClockToleranceMs &&
-        gain_ms <= time.wall_lead_ms - lead_ms) {
+    if (later.is_synchronised && gain_ms > kClockToleranceMs && later.least_ms <= vouched_ms) {
       return later;
     }
   }

@@ -1241,6 +1241,17 @@ TEST_F(DoubtfulTime, SynchronisedClocksVouchForAPauseBesideADeadMember) {
   expect_the_hold_to_end_on_time();
 }
 
+TEST_F(DoubtfulTime, OneWrongMachineCannotVouchForItselfBesideADeadMember) {
+  follower(0).kill();
+  cluster.wait(2s);
+  ASSERT_TRUE(hold(20s).ok());
+  Host& wrong = follower(1).host();
+  wrong.clock().set_daemon(MachineClock::Daemon::kAlways);
+  wrong.clock().skip(1h);
+  cluster.set_wall_error(wrong, 3h);
+  expect_the_hold_to_end_on_time();
+}
+
 TEST_F(DoubtfulTime, ABriefPauseOfAllLengthensNoLaterHold) {
   for (SimulatedServer& server : cluster.servers()) freeze_for(cluster, server.host(), 15ms);
   cluster.wait(1s);
