@@ -3,7 +3,7 @@
 **Decision.** The three gaps of a relayed call stay out of phase. A timetable that no fleet could better gained 1.5 ms of 21, and a shorter gap gains two thirds of that for the same packets.
 A turn polls its clients just before it reads them, and sends to replicas first. A relay finds a mirror's range through a flat index.
 Checksums clear the vector registers after them, and so nodes and the log can use the quick form too.
-These are each worth a few percent or a few tenths of a millisecond. The profile is flat, and is mostly misses of the cache.
+Those are small gains in a flat profile. Near a fleet's ceiling it helped more that links take turns, and that a busy loop keeps its core.
 The larger gains were [a thread that sends](sending-thread.md) and [a bound that was met in error](a-busy-link-looks-clogged.md).
 
 ## The budget
@@ -43,6 +43,25 @@ Half a gap is 2.5 ms, so we had hoped for 4. But in phase, a call waits for all 
 In another trial (f113fa4), a link that had heard nothing since its last packet waited half a gap longer. A client then wakes once in a gap, and a slow machine is sent fewer packets.
 In two pairs of runs with 10 relays, it saved 6% of the segments and 13% of the clients' CPU. It added 0.3 ms to a lookup's median, and 1 to 4 to its p99.
 
+## Keeping the core
+
+On a fleet, stolen time is mostly a short delay in each waking of an idle core. So a loop may [yield through its pauses](../src/net/spinner.h) instead of sleeping.
+A fleet of 100 machines switched between these ways every 3 s within one run. The figures are the medians of the seconds' p99, in ms. The floor's was 43.
+
+| | 2.5M | 4.5M |
+|---|---|---|
+| As it was, with the sender's thread | 58.5 | 152 |
+| Without that thread | 55.5 | 225 |
+| Links take turns | 57 | |
+| Loops keep their cores | 55 | |
+| **Both** | | 99 |
+
+Both were kept. The differences at 2.5M are small beside the noise, and at 4.5M the two were not measured apart. In that trial every server that paused kept its core.
+Now only one does that is over 35% busy under a gap of 3 ms or more, and it sleeps again if its turns begin late. Those conditions were chosen by argument.
+
+On a machine that was full of compilers, with two relays at 150,000 a second, three runs each gave a p50 of 24 to 26 and a p99 of 52 to 195. Without it they gave 25 to 32, and 60 to 233.
+So that shows no harm, and little else. The row `many-clients` was not run on a quiet machine afterwards. Its servers are pinned, and so never spin.
+
 ## Small changes
 
 None of these shows in a whole run by itself. The figures are their shares of a profile, or reckoned.
@@ -71,6 +90,6 @@ Frames had come to use xxHash's dispatching form, which [was known](node-format.
 ## One machine
 
 - **Idle,** a lookup takes 0.36 ms, and 72a7bf6's takes 0.30. The client writes a second packet, to its witness, and spends 41 µs more.
-- **Twenty clients** were measured on nineteen cores, to spare the one that takes the disk's interrupts. Those take about a tenth of it, and a client at 1.7M a second needs 60%. So each client now has a core.
+- **Twenty clients** were measured on nineteen cores, to spare the one that takes the disk's interrupts. Those take about a sixth of it, and a client at 1.7M a second needs 60%. So each client now has a core. A comparison of the two ways was spoiled by its host.
 - **At 1.7M** on twelve servers, each is over 90% busy, whether it serves 55,000 a second or 260,000. Each sends 17,000 packets a second, and its syncs take about a fifth of its core.
   The median was 2.7 / 4.2 ms under `route`, but the p99 was over a second. A gap of 1.5 ms without relays brought that to 30 ms, with a median of 6.3 / 8.5, on a noisier host.

@@ -31,6 +31,8 @@ A quiet machine of 32 cores: 24 servers on 20 of them, 4 relays, 8 leaders, 80 c
 | 550,000 | No; 363,000 served | | | | Overloaded | |
 | | Yes; 390,000 served | | | | Overloaded | |
 
+[On a fleet](cost-of-a-turn.md#keeping-the-core), a usual second's p99 at 4.5M was 152 ms with the thread and 225 without. At 2.5M it was 58.5 and 55.5, so 60% may be too soon.
+
 We had expected a quarter off the loop. It still copies each packet for the injected delay, and its buffers now pass between cores.
 
 ## What was not built
