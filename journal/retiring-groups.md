@@ -59,12 +59,13 @@ Real processes on one busy machine: 500,000 wide keys, `onsale` at 10,000 a seco
 | The twin, before | 25 | 2 | 1,033 | 1,033 | | | |
 | The twin, after | 25 | 2 | 1,227 | 1,259 | 0 | 33 | 108 ms |
 
-Memory ends a third above where it began, and 7% above the twin's, whose caches and logs filled too. The three drains took 23, 9 and 9 s. The machine's own noise hides whether under 5% of the seconds would be late.
+Memory ends a third above where it began, and 7% above the twin's, whose caches and logs filled too. With a fifth of the data it was 24% above the twin's. A server with the default memory never returns freed pages, so these are peaks; the test uses 256 MiB. The three drains took 23, 9 and 9 s. The machine's own noise hides whether under 5% of the seconds would be late.
 
 ## What went wrong
 
 - The first rule for deleting a replica looked only at its state. After a restart with no leader the state is the last checkpoint, and the adoption of all its keys was still in its log. A story with old disks caught that.
 - Seed 105 of `grow-and-shrink` never retired one group. A home that followed an order, and found a node missing, looked again 150 ms later, when a small cache had dropped the node again. That had always been so, and had only left data uneven.
+- At 150,000 calls a second a drain stood still for 15 to 30 s. Every staying group was in an order to fill one that was now retiring. That one declined, and its own writes looked like progress, so the order did not lapse.
 - Reusing the count of staying groups gave every new cluster one group too many, since group 0 is added last.
 
 ## Not done

@@ -10,7 +10,7 @@ from fleet import Fleet
 from harness import DONE, PATIENTLY, wait_until
 from load import under_load
 
-# With the default memory, each replica would keep its last 4 MiB of log, which moves fill.
+# With the default memory a server never returns the pages that it has freed.
 FLAGS = {"--repair-after": 5, "--memory-mib": 256}
 
 
@@ -71,10 +71,15 @@ def test_a_cluster_grows_and_shrinks_three_times_and_then_repairs(new_fleet, tmp
         added = [fleet.add(flags) for flags in in_three_zones(18)]
         for _ in range(3):
             grow_and_shrink(fleet, added)
-        used, usual = footprint(stayers), footprint(twin.servers)
-    print("Resized:", used, "Its twin:", usual, "Late seconds:", load.report["late_seconds"])
+
+        # The allocator returns freed pages over some seconds.
+        def is_within_a_fifth():
+            used, usual = footprint(stayers), footprint(twin.servers)
+            print("Resized:", used, "Its twin:", usual)
+            return all(used[what] <= 1.2 * usual[what] for what in used)
+
+        wait_until(is_within_a_fifth)
     assert load.report["errors"] == 0, load.report["examples"]
-    assert all(used[what] <= 1.2 * usual[what] for what in used)
 
     lost = stayers[4]
     lost.kill()

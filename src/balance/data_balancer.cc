@@ -37,7 +37,7 @@ DataBalancer::DataBalancer(const Settings& settings, const ClusterView& cluster_
 
 void DataBalancer::plan(const pb::Directory& directory) {
   for (auto entry = orders_.begin(); entry != orders_.end();) {
-    if (!has_ended(entry->second)) {
+    if (!has_ended(entry->second, directory)) {
       ++entry;
       continue;
     }
@@ -81,14 +81,23 @@ std::vector<DataBalancer::Sized> DataBalancer::measure(const pb::Directory& dire
   return open;
 }
 
-bool DataBalancer::has_ended(Order& order) const {
+bool DataBalancer::has_ended(Order& order, const pb::Directory& directory) const {
   const ClusterView::Group* from = cluster_view_.led(GroupId{order.order.from_group()});
   const ClusterView::Group* to = cluster_view_.led(GroupId{order.order.to_group()});
   if (from == nullptr || to == nullptr) return true;
-  if (order.order.empties() && from->report.pages() == 0) return true;
-  // Traffic changes both sizes meanwhile, and may hide the move from either one.
+  const auto is_retiring = [&](uint32_t id) {
+    const pb::Directory::Group* listed = find_group(directory, GroupId{id});
+    return listed == nullptr || listed->retiring();
+  };
+  const bool empties = order.order.empties();
+  if (is_retiring(order.order.to_group()) ||
+      (empties ? from->report.pages() == 0 : is_retiring(order.order.from_group()))) {
+    return true;
+  }
+  // Traffic changes both sizes meanwhile, and may hide the move from either one. But writes to
+  // the target must not keep a retiring group from trying another.
   const uint64_t moved = std::max(excess(order.from_pages, from->report.pages()),
-                                  excess(to->report.pages(), order.to_pages));
+                                  empties ? 0 : excess(to->report.pages(), order.to_pages));
   // Homes cut between leaves and pack what they move, so an order is never met to the page.
   if (moved * 4 >= order.order.pages() * 3) return true;
   if (moved > order.moved_pages) {

@@ -39,7 +39,7 @@ class DataBalancer {
   // Returns the groups that can give and take, the lightest first.
   std::vector<Sized> measure(const pb::Directory& directory);
   // Notes the order's progress, and says whether it has been carried out or has lapsed.
-  bool has_ended(Order& order) const;
+  bool has_ended(Order& order, const pb::Directory& directory) const;
   void give_orders(const pb::Directory& directory, std::vector<Sized> open);
   bool is_engaged(GroupId group) const;
   pb::PlannerAdvice::Order& order(Sized from, Sized to, uint64_t pages);

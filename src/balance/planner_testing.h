@@ -139,7 +139,8 @@ class PlannerTest : public testing::Test {
     } else {
       group.copied_at = all_up ? std::min(group.copied_at, now + copy_time) : kNever;
     }
-    if (find_group(directory, GroupId{group.order.to_group()}) == nullptr) group.order.Clear();
+    const pb::Directory::Group* target = find_group(directory, GroupId{group.order.to_group()});
+    if (target == nullptr || target->retiring()) group.order.Clear();
     const uint64_t moved = std::min({group.order.pages(), group.pages, slice_pages});
     group.order.set_pages(group.order.pages() - moved);
     group.pages -= moved;

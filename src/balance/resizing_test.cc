@@ -74,6 +74,25 @@ TEST_F(Resizing, ADrainEndsThoughItsGroupsCannotBeEmptied) {
   EXPECT_EQ(total_pages(), 24 * 100);
 }
 
+// Writes to a group look like the progress of an order to fill it.
+TEST_F(Resizing, OrdersToFillRetiringGroupsDoNotHoldUpADrain) {
+  start({servers.begin(), servers.begin() + 6});
+  const Members leavers = members_of(directory.groups(0));
+  for (const auto& listed : directory.groups() | std::views::drop(1)) {
+    groups[listed.id()].pages = names(listed, leavers[0]) ? 100 : 4000;
+  }
+  slice_pages = 0;
+  run_for(2s);
+  for (const PeerId server : leavers) drain(server);
+  step();
+  slice_pages = 512;
+  const Duration took = run_until([&] {
+    for (auto& [id, group] : groups) group.pages += group.pages != 0 ? 1 : 0;
+    return directory.groups_size() == 13;
+  });
+  EXPECT_LT(took, 10s);
+}
+
 TEST_F(Resizing, ADrainMustLeaveDiskForARepair) {
   start({servers.begin(), servers.begin() + 9});
   fill_groups(1000);
