@@ -43,3 +43,5 @@ The shim of the tests on real processes says that a wrong clock is not synchroni
 - `rescue` does not look in `orphans`. In the third attempt it gave up keys whose rows were there, on running servers. Only a backup brings them back.
 - Not run: a source still has a slice sealed for a group that passed it on and retired, and the keys' present owner is then revived. Nobody can testify to the first adoption, so `balance::settle` prefers the sound source, and the writes since are given up.
   The source must have learnt the slice's fate neither from its target nor from group 0. To prefer the later epoch would risk a sound group's rows.
+- On 9969007, seed 7100 of `slow-clock` fails, with or without the fix above: two watchers have not seen the last writes after 120 s. They are slow, and not stuck. Each gains 4 to 7 KB a second on a group's stream of a megabyte.
+  They often resume from a token at another client, and each time every leg is checked before any is read, one after another within a group. One had over 17 legs there. Whether that or a small window costs more was not measured.
