@@ -108,6 +108,17 @@ TEST_F(FiveReplicas, ADeadMemberIsTheFirstToGoOnTheWayBack) {
   EXPECT_LT(run_until([&] { return !holds_anything(dead); }), 10s);
 }
 
+TEST_F(FiveReplicas, ARetiringGroupThatLingersGetsThemToo) {
+  start(make_servers(8));
+  slice_pages = 0;
+  for (auto& [id, group] : groups) group.pages = 10;
+  run_until([&] { return drain(server_at(0)) == pb::Verdict::DONE; });
+  change_to(5);
+  run_for(2min);
+  ASSERT_TRUE(std::ranges::any_of(directory.groups(), &pb::Directory::Group::retiring));
+  expect_placed(directory, 5, /*has_zones=*/false);
+}
+
 TEST_F(FiveReplicas, NeedMachinesZonesAndMemory) {
   auto servers = make_servers(6, 1, 3);
   servers[4].set_zone("z0");

@@ -341,16 +341,23 @@ void Planner::relieve_disks(Layout& layout, Transfers& transfers) {
 // A group is given both its new members at once, since four voters would not survive the zone that
 // has two of them. Its leader gives them their votes when both have caught up.
 bool Planner::resize_groups(pb::Directory& next, Layout& layout, Transfers& transfers) const {
+  // A retiring group may linger for minutes, and then needs its replicas as much as any other.
+  const auto may_grow = [&](const pb::Directory::Group& group) {
+    if (!group.retiring()) return layout.is_at_rest(group);
+    const auto is_present = [&](PeerId member) { return cluster_view_.is_present(member); };
+    return !retirement_.is_going(GroupId{group.id()}) && group.leaving().empty() &&
+           std::ranges::all_of(members_of(group), is_present);
+  };
   bool is_under_way = false;
   for (pb::Directory::Group& group : *next.mutable_groups()) {
     const ClusterView::Group* led = cluster_view_.led(GroupId{group.id()});
     if (led == nullptr || !group.founded()) continue;
-    is_under_way |= is_growing(group, *led) && layout.is_at_rest(group);
+    is_under_way |= is_growing(group, *led) && may_grow(group);
     if (group.members_size() > replicas_per_group(next)) {
       layout.resize(group, {}, layout.surplus_of(group));
       is_under_way = true;
     }
-    if (group.members_size() == replicas_per_group(next) || !layout.is_at_rest(group)) continue;
+    if (group.members_size() == replicas_per_group(next) || !may_grow(group)) continue;
     if (is_under_way && !transfers.can_send(group)) continue;
     const Members newcomers = layout.newcomers_for(group);
     if (newcomers.empty()) continue;
