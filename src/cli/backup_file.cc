@@ -200,7 +200,8 @@ std::string BackupReader::read(size_t size) {
   std::string bytes(size, '\0');
   input_.read(bytes.data(), static_cast<std::streamsize>(size));
   offset_ += input_.gcount();
-  if (!input_) refuse(input_.bad() ? "cannot be read" : "is cut short");
+  // A block whose length is damaged also seems to run past the end.
+  if (!input_) refuse(input_.bad() ? "cannot be read" : "is cut short or damaged");
   if (copy_ != nullptr) *copy_ << bytes;
   return bytes;
 }
