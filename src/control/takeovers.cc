@@ -13,7 +13,11 @@ namespace {
 
 // A takeover comes after twice this, which is longer than a server admits operations in one turn.
 constexpr Duration kLeastPatience = 15ms;
-constexpr int kGapsOfPatience = 3;
+// Where the gap is long, so are the machines' hiccups, and so is a takeover.
+constexpr int kGapsOfPatience = 7;
+// A relay that has no room for the leader's work would delay more calls than a short stall does.
+constexpr float kMostJointWork = 0.4F;
+constexpr Duration kPatienceWithoutRoom = 80ms;
 // A stall is sudden, whereas a home that is asked for too much makes each turn some times longer
 // than the last. So the patience is also this many times the longest of the last few silences.
 constexpr int kSilencesOfPatience = 4;
@@ -28,10 +32,10 @@ constexpr Duration kLenienceLife = 10s;
 
 }  // namespace
 
-BeatWatch::Verdict BeatWatch::review(Instant heard_at, Duration gap, Duration round_trip,
+BeatWatch::Verdict BeatWatch::review(Instant heard_at, Duration least_patience, Duration round_trip,
                                      Instant now) {
   if (heard_at != heard_at_) {
-    patience_ = std::max(kLeastPatience, kGapsOfPatience * gap);
+    patience_ = least_patience;
     note_packet(heard_at);
     if (heard_at < lenient_until_) patience_ *= 2;
     patience_ = std::max(patience_, kSilencesOfPatience * longest_silence_);
@@ -85,7 +89,7 @@ Instant Takeovers::turn(Instant now) {
   for (auto& [server, watch] : watches_) {
     // A former leader is still listened to, which shows how long its stall was.
     const BeatWatch::Verdict verdict =
-        watch.review(transport_.last_heard_from(server), directory_.gap(),
+        watch.review(transport_.last_heard_from(server), least_patience_with(server),
                      transport_.round_trip_to(server), now);
     if (std::ranges::count(leaders, server) == 0) continue;
     wake = std::min(wake, watch.deadline());
@@ -101,6 +105,13 @@ Instant Takeovers::turn(Instant now) {
     return entry.second.may_be_forgotten(now) && std::ranges::count(leaders, entry.first) == 0;
   });
   return wake;
+}
+
+Duration Takeovers::least_patience_with(PeerId leader) const {
+  const float joint_work = transport_.meter().signal().work() + transport_.signal_of(leader).work();
+  const bool lacks_room = directory_.is_relay(transport_.self()) && joint_work > kMostJointWork;
+  return std::max(lacks_room ? kPatienceWithoutRoom : kLeastPatience,
+                  kGapsOfPatience * directory_.gap());
 }
 
 void Takeovers::take_over_from(PeerId leader, Duration silence) {

@@ -34,7 +34,7 @@ class BeatWatch {
   enum class Verdict { kNothing, kProbe, kStalled };
 
   // Call this in every turn. `heard_at` is when the server's last packet came.
-  Verdict review(Instant heard_at, Duration gap, Duration round_trip, Instant now);
+  Verdict review(Instant heard_at, Duration least_patience, Duration round_trip, Instant now);
   Instant deadline() const { return deadline_; }
   // The silence that brings a probe.
   Duration patience() const { return patience_; }
@@ -80,6 +80,7 @@ class Takeovers {
   };
 
   void announce(const replica::Replica& replica, Seen& seen);
+  Duration least_patience_with(PeerId leader) const;
   void take_over_from(PeerId leader, Duration silence);
 
   net::Transport& transport_;
