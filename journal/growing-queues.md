@@ -24,13 +24,18 @@ Single runs on 15 cores of a busy machine. In the first two the clients were sho
 
 The three rules were not measured one by one. In the last row writes were a third of what was served, and a fifth of what was offered: a home refuses reads whose answers would clog its link to the relay.
 
+## Refusals in a cold start
+
+On many machines, the first traffic after a load then had refusals in its fourth second, for up to 1% of that time's calls, though the clients' queues had been draining for two. One window's growth was enough.
+So no overload now begins while a client's total falls. That was added after the runs above, and has only a unit test.
+
 ## What was not kept
 
 | Option | |
 |---|---|
 | A window that was marked lately grows by an eighth in a round trip, and does not double | In the last row, retries fell from 5.4 to 1.7 million, but 500,000 were served in place of 600,000 |
 | Judge by the backlog alone | Callers who each wait for an answer would be refused. Their queue's length cannot keep growing, so both must |
-| One measure for the whole client | In the first row the total fell as ranges were spread, while one home's queue grew. Not built |
+| Only a measure for the whole client | In the first row the total fell as ranges were spread, while one home's queue grew. Not built |
 | Refuse a large excess sooner | In `drop`, and in a cold start, a quarter of the calls are served for a second, and none may fail. Not built |
 
 A call that queues is still prepared twice. Most of its cost in a profile was cache misses, from the length of the queue.

@@ -1,6 +1,6 @@
 # Replacing a stalled leader in tens of milliseconds
 
-While the cluster has relays, a follower that misses its busy leader's beat for 15 ms probes it, and [takes over](../src/control/takeovers.h) 15 ms later if a majority has not heard it either.
+While the cluster has relays, a follower that misses its busy leader's beat for 15 ms probes it, and [takes over](../src/control/takeovers.h) 15 ms later if a majority has not heard it either. Each wait is at least seven gaps.
 The successor tells the relays as it asks for votes, they tell their clients, and those repeat at once what they had sent to the silent leader.
 This serves reads and writes, for a pause as for a death, with no new way to answer: no read has rested on the lease since [L6](L6-paused-home-reads-stale.md).
 A second in which a hot home was killed had a p99 of 46 ms, where it had 833. It costs no packet while the beat is steady.
@@ -25,7 +25,7 @@ A home that paused for 100 ms kept all its calls for that long.
 
 - **The leader wakes during the vote.** Its new entries would put the voter ahead of the candidate, whose term has deposed it already, and nobody would lead for an election timeout. So a voter ignores that leader for a heartbeat after granting the pre-vote. A story tries every millisecond.
 - **Both followers miss it together.** With equal logs each would grant the other's pre-vote. The higher ID goes first.
-- **A spare cannot win,** since it lacks the last entries. The other follower stands as soon as it is asked.
+- **A spare cannot win,** since it lacks the last entries. So the other follower takes over, even if it is a relay. A relay with no room for the work waits 160 ms, and any relay hands back after 100 ms and not 2 s.
 - **A silent home makes a sound relay seem stalled,** to a client whose calls all go there. In a dark zone its second relay may be dead too, and nothing watched that one: such calls took 240 to 440 ms. They are now repeated through the first. A relay also goes round a replaced home for clients that missed the notice.
 - **A beat is measured in time.** We first counted packets, and a link that had been cut released enough at once to pass for one.
 - **Thirty milliseconds, and not ten.** The beat would allow ten. But a home that meets an opening admits work for 25 ms before it says that it is congested, and that is the worst moment to replace it.
@@ -41,15 +41,26 @@ The victims are drawn from the leaders, and their shares of the calls differ bet
 | A home stops for 3 s | 392, 583 | 34, 228 |
 | A home is killed | 833, 1,067; then 118 | 46, 226 |
 
+The row `stalls` of `scripts/measure`, at 400,000 for 17 s on 30 shared cores, had reads' p99 at 1.03 and 1.63 times the calm one, against 2.29 for 2ac5234. Writes had 23 and 37 ms, against 45. Seventeen random pauses are few.
+
+One member of every set, with two of the four relays, was stopped for 12 s. That second had a p99 of 358 ms and the next 37. The second in which they woke had 100. No call failed.
+
 When a home that had stopped for 3 s got its groups back, calls took 260 ms, though the transfer took 8. On waking it had echoed a relay's old stamp, and that relay still took the round trip of 3 s for a queue on the link, and refused.
 Such a measurement is now believed only until its queue would have drained.
 
 ## What is left
 
 - A scan that another home passes on to the silent leader in the next 300 ms waits for a timeout of 200, since only relays are told.
-- The follower with the last entries wins, even if it is a relay. It keeps the groups for at least 2 s.
+- A relay should be the spare, so that it never wins.
+- Near capacity, a pause costs five to eight times its length, with a takeover or without. Homes then refuse reads whose answers would clog their links; that was not traced.
 - Without relays, and for group 0, an election takes as long as before.
 
 ## Wrong guesses
 
 We built this for the steady p99 on many machines, believing that their hosts pause them for 20 to 500 ms. A probe on all 400 cores then saw five pauses of over 20 ms in ten seconds. The stolen time is a small delay at each wake-up, and no takeover mends that.
+
+We thought that thirty milliseconds and the signal would spare an overworked home. Seven of the eight stories of an opening behind relays then failed, with calls of up to 2.6 s: the home was deposed in its first long turn.
+The patience is now also four times the longest recent silence, since a stall is sudden and an overload is not.
+
+Before that, and with waits of three gaps, followers on many machines stood 0.7 times a second at 2.5M, and twice a second at 4.5M, with no fault. Hence seven gaps; that rate has not been measured again.
+With a gap of 5 ms and 700,000 on four homes, pauses of 45 and 60 ms cost calls of 228 to 687 ms with those waits, and 87 to 483 with the longer ones, which begin no takeover so soon. Handing back cost up to 100 ms.

@@ -17,6 +17,8 @@ constexpr Duration kSpell = 250ms;
 // backlog.
 constexpr Duration kGrowthStep = 1s;
 constexpr int kGrowthDivisor = 10;
+// A smaller fall of the queues' total than one part in so many may be chance.
+constexpr int kDrainDivisor = 20;
 
 }  // namespace
 
@@ -82,6 +84,14 @@ void Windows::Growth::note(size_t new_length, Duration new_backlog, Instant now)
   *this = {now, new_length, new_backlog, has_grown ? lasted + step : 0ns};
 }
 
+void Windows::review_total(Instant now) {
+  if (now - counted_at_ < 2 * kSpell) return;
+  counted_at_ = now;
+  const size_t before = std::exchange(total_queued_, 0);
+  for (const Key key : queueing_) total_queued_ += windows_.at(key).queue.size();
+  is_draining_ = now >= overloaded_until_ && total_queued_ < before - before / kDrainDivisor;
+}
+
 // The backlog is the time over which the queued calls came. A burst has none, however long it takes
 // to serve. A group that marks nothing is away, not overloaded, and what piled up meanwhile gets
 // its chance to drain.
@@ -90,13 +100,15 @@ bool Windows::must_refuse_first(Window& window, Instant now) {
   const Duration backlog = window.newest_came_at - first.since;
   const bool is_congested = now - window.marked_at < kSpell;
   if (now - window.reviewed_at >= kSpell) {
+    review_total(now);
     if (!is_congested) window.growth = {now, window.queue.size(), backlog};
     window.growth.note(window.queue.size(), backlog, now);
     const Duration surge = now < overloaded_until_ ? kSpell : settings_.surge;
     const bool is_beyond_surge = window.growth.lasted >= settings_.surge ||
                                  backlog > std::min(surge, first.ticket.timeout / 4 * 3);
     const bool is_growing = window.reviewed_backlog && backlog >= *window.reviewed_backlog;
-    if (is_congested && is_growing && is_beyond_surge) window.overloaded_until = now + kSpell;
+    if (is_congested && is_growing && is_beyond_surge && !is_draining_)
+      window.overloaded_until = now + kSpell;
     window.reviewed_at = now;
     window.reviewed_backlog = is_congested ? std::optional(backlog) : std::nullopt;
   }

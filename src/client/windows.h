@@ -125,6 +125,7 @@ class Windows {
   };
 
   Window& window_of(Key key);
+  void review_total(Instant now);
   bool must_refuse_first(Window& window, Instant now);
 
   const WindowSettings settings_;
@@ -134,6 +135,11 @@ class Windows {
   uint64_t called_ = 0;
   // The latest of all the windows'.
   Instant overloaded_until_{};
+  // How many calls were queued in all windows at the last count, and whether that was fewer than at
+  // the one before. No overload begins while it is, since the cluster is catching up.
+  Instant counted_at_{};
+  size_t total_queued_ = 0;
+  bool is_draining_ = false;
 };
 
 }  // namespace roamtree::client

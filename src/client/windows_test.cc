@@ -141,6 +141,23 @@ TEST_F(WindowsTest, InAnOverloadAnOldCallIsNotTriedAgain) {
   EXPECT_TRUE(windows.next(now).value_or(Windows::Ticket{}).refused);
 }
 
+TEST_F(WindowsTest, NoOverloadBeginsWhileTheOtherQueuesDrainFaster) {
+  const Windows::Key other{GroupId{2}};
+  for (uint64_t serial = 1'000'000; serial < 1'005'000; serial++) {
+    windows.enter(other, {.serial = serial}, now);
+  }
+  for (const Instant end = now + 4500ms; now < end; answer(true)) {
+    call(6);
+    for (int answered = 0; answered < 10; answered++) {
+      windows.leave(other);
+      while (const auto ticket = windows.next(now)) {
+        ticket->serial < next_serial ? enter(*ticket) : void(windows.enter(other, *ticket, now));
+      }
+    }
+  }
+  EXPECT_EQ(refused, 0);
+}
+
 TEST_F(WindowsTest, RefusesBeforeAShortTimeoutRunsOut) {
   timeout = 1s;
   offer(20, 1250ms);
