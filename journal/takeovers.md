@@ -25,7 +25,7 @@ A home that paused for 100 ms kept all its calls for that long.
 
 - **The leader wakes during the vote.** Its new entries would put the voter ahead of the candidate, whose term has deposed it already, and nobody would lead for an election timeout. So a voter ignores that leader for a heartbeat after granting the pre-vote. A story tries every millisecond.
 - **Both followers miss it together.** With equal logs each would grant the other's pre-vote. The higher ID goes first.
-- **A spare cannot win,** since it lacks the last entries. So the other follower takes over, even if it is a relay. A relay with no room for the work waits 160 ms, and any relay hands back after 100 ms and not 2 s.
+- **A spare cannot win,** since it lacks the last entries. So the other follower takes over, even if it is a relay. It stands as soon as the spare asks: without that, a story took 324 ms. Unasked, a relay with no room for the work waits 160 ms, and any relay hands back after 100 ms and not 2 s.
 - **A silent home makes a sound relay seem stalled,** to a client whose calls all go there. In a dark zone its second relay may be dead too, and nothing watched that one: such calls took 240 to 440 ms. They are now repeated through the first. A relay also goes round a replaced home for clients that missed the notice.
 - **A beat is measured in time.** We first counted packets, and a link that had been cut released enough at once to pass for one.
 - **Thirty milliseconds, and not ten.** The beat would allow ten. But a home that meets an opening admits work for 25 ms before it says that it is congested, and that is the worst moment to replace it.

@@ -244,7 +244,9 @@ void Raft::on_pre_vote(PeerId from, const pb::RaftMessage::VoteRequest& request,
   auto* follower = std::get_if<Follower>(&role_);
   if (!is_worthy) {
     // A spare has missed the leader first, and cannot win. This replica need not wait its turn.
-    if (follower != nullptr && membership().is_voter(from)) follower->time_out_at(state_.now);
+    if (follower == nullptr || !membership().is_voter(from)) return;
+    follower->time_out_at(state_.now);
+    if (leader_silence > 0ns) begin_takeover(leader_silence, state_.now);
     return;
   }
   // A vote that waits for the disk must not be overtaken, or slow disks never elect anybody.
