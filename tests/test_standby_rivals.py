@@ -72,3 +72,10 @@ def test_a_takeover_during_the_first_restore_reaches_the_last_instant(new_cluste
     standby("restore", tmp_path, *PATIENTLY)
     assert standby("get", "seat").stdout == "sold\n"
     assert standby("count").stdout == f"{ROWS + 1}\n"
+
+
+def test_read_only_credentials_are_told_that_they_cannot_feed(locked, new_cluster, tmp_path, key):
+    with following("backup", tmp_path, new_cluster(), "--from", key, "--to", key + "~") as follower:
+        follower.catch_up()
+    assert "read-write" in locked("read-only", "restore", tmp_path, "--follow", expect=BAD_INPUT).stderr
+    assert locked.cluster.status()["standby_lag_ms"] is None

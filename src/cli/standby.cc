@@ -25,6 +25,12 @@ std::optional<pb::Standby> ask_group_0(Client& client, const pb::StandbyChange& 
     if (!must_know && FeatureLevel{engine.directory().get().feature_level()} < kMarks) {
       return done(Result{.outcome = Outcome::kDone});
     }
+    if (!engine.settings().may_write && (change.has_from() || change.has_to())) {
+      return done(Result{
+          .outcome = Outcome::kBadInput,
+          .message =
+              "Read-only credentials cannot change a standby; use some with the role read-write."});
+    }
     engine.change_standby(change, std::move(done));
   });
   if (!result.ok()) throw Failure(result.outcome, result.message);
