@@ -25,6 +25,7 @@ FOLDER = Path(__file__).parent / "old_data"
 COMMITS = ["72a7bf6", "efa073e", "2d7bd97", "63f39dd", "44c0591", "2ac5234"]
 # A data directory names its server's address, so the ports are fixed, below those of other tests.
 FIRST_PORT = 19400
+PORTS_OF_EACH = 8
 HOLD_S = 3600
 ROWS = 3000
 # Small nodes make groups of little data seem uneven, so that keys move.
@@ -45,7 +46,7 @@ def fleet_at_ports_of(commit: str, directory: Path, program: Path = ROAMTREE) ->
         while not is_claimed():
             time.sleep(0.1)
         fleet = Fleet(directory, {}, program=program)
-        fleet.base_port = FIRST_PORT + Fleet.MOST_SERVERS * COMMITS.index(commit)
+        fleet.base_port = FIRST_PORT + PORTS_OF_EACH * COMMITS.index(commit)
         for _ in range(3):
             fleet.add()
         try:
