@@ -1,10 +1,93 @@
-# The bad seconds, on many machines
+# The tail and the bad seconds, on many machines
+
+The tail on shared hosts is not made of long stalls, as we had believed. It comes from the two or three relays or homes whose machines are slow just then, and from busy servers that share a machine.
+So [clients leave slow relays](slow-relays.md), and [leaders leave busy neighbours](gathered-leaders.md#a-neighbour-counts-twice).
+A dead relay, a dead home and a dark zone cost no error at 1.5M. A cold start and an opening are the worst seconds.
+
+All runs had 100 machines, TLS and three zones, and no wrong answer. Latencies are in ms. "A second's p99" is that of its worst kind of call.
 
 ## The questions
 
 One machine has no host that takes its cores, no zones, and no room for 400 clients.
 
-1. What do a cold start, a dead relay, a dead home's machine and a dark zone cost at 1.5M? Nobody has measured them with relays.
-2. How long and how frequent are the stalls that set the p99, and does a core stall alone or with its whole machine?
+1. What do a cold start, a dead relay, a dead home's machine and a dark zone cost at 1.5M? Nobody had measured them with relays.
+2. How long and how frequent are the stalls that set the p99?
 3. Do fewer relays with a shorter gap, for the same number of packets, lower the tail?
-4. Stalls proved short, so where does a slow call wait? A build that traces one call in 2,048 through every process can tell, with switches for the length of a turn, the gaps, and spinning between turns.
+4. Where does a slow call wait, and which changes to turns, gaps and threads help?
+5. What does the release carry, beside 72a7bf6 and the floor?
+
+## The first fleet: faults, with 0.6.0
+
+The floor at 1.5M had a p50 of 19 and a p99 of 44. One run of 128 s at 1.5M had all the faults, and no error. Its usual second had a p99 of 55.
+
+| Event | The p99 of that second and the next |
+|---|---|
+| All clients start at once. Relays were chosen, and the hot keys spread | 2,383, 1,826, 938, 181, 49 |
+| Both servers on a relay's machine are killed | At most 87 |
+| The same on the busiest home's | 386, 300, 49 |
+| A zone is cut off, and then loses its power | 1,358, 995, 226, 54 |
+| Four openings, the second after | 343; 83; 61; 113. The slowest call took 1.3 s |
+
+The zone's return was not measured: our script lost its own path in the power cut.
+
+| Relays, gap | 1.5M: p50, p99 | 3M |
+|---|---|---|
+| 20, 5 ms | 24, 52 | 26, 67 |
+| 16, 4 ms | | 26, 69 |
+| 12, 3 ms | 22, 56 | 35, 833, and 1,480 errors |
+
+A thread on each of the 400 cores slept for 2 ms at a time, for 10 s at 1.5M. It woke 5 to 10 ms late 1,114 times, 10 to 20 late 172 times, and later than that **five** times.
+Yet the hosts took 25 cores. So they take their time in very many short delays.
+
+## The second fleet: traced calls
+
+This one was noisier: its floor at 2M had 21 and 54. TRACE1 traced one call in 2,048 through every process. These are reads at 2M, in two runs with nothing switched.
+
+| Stage | Median | Mean among the slowest 3% |
+|---|---|---|
+| Client to relay | 3.8, 3.5 | 16.5, 10.8 |
+| The relay's gap | 2.4, 2.1 | 6.7, 4.2 |
+| Relay to home | 3.8, 3.1 | 10.2, 6.9 |
+| The home confirms the read | 6.3, 4.4 | 11.5, 8.3 |
+| Home to relay | 3.8, 3.4 | 14.7, 9.7 |
+| The relay's gap | 2.2, 2.0 | 6.2, 4.3 |
+| Relay to client | 2.7, 2.4 | 11.3, 9.4 |
+
+A slow call is slow at every stage that touches one machine. In nine runs the three worst relays had 39 to 88% of the slowest calls.
+
+| Switch, for one run of 10 s each, in this order | p50 | p99 |
+|---|---|---|
+| None | 31 | 87 |
+| Servers yield in a loop between turns, and do not sleep | 26 | 69 |
+| Turns of 0.5 ms, and not 1.7. A third more packets from servers | 29 | 116 |
+| Both | 28 | 72 |
+| Slow clients do not stretch their gap | 30 | 80 |
+| That, and half a gap for answers to clients | 29 | 87 |
+| A process of the lowest priority keeps every core awake | 40 | 103 |
+| None | 26 | 74 |
+| A gap of 3 ms | 27 | 76 |
+
+The two runs with nothing switched differ as much as the others do, so this method tells little. We had expected awake cores to help most, and they were worst. At 4M, 1.3% of calls timed out.
+
+## The third fleet: switches within one run
+
+TRACE2 is d19af22 with switches, which changed every 3 s, or 6 for the shares. The floor at 2.5M had 19 and 43. Each figure is the median of 14 to 21 seconds' p99.
+
+| | 2.5M | 4.5M |
+|---|---|---|
+| Nothing switched | 58.5 | 152 |
+| No [thread for sending](sending-thread.md) | 55.5 | 225 |
+| A link that has heard nothing waits half a gap more | 57 | |
+| Servers yield between turns | 55 | |
+| Those last two together | | 99 |
+| In another run: [shares by wait](slow-relays.md), against even shares | 64.5 against 75.5 | |
+
+There was no error at either rate. The differences at 2.5M in the first four rows are within the noise.
+
+| Also at d19af22 | |
+|---|---|
+| The first traffic after the load: 1.5M at once, with no relays yet and four cold events | **30,449 calls timed out.** 2,763, 2,643, 4,000, 1,551, 422, and about 100 after nine seconds. 179 moves a second |
+| `drop` at 1.5M, one opening | The slowest call took 722 ms. Then 233, 67, 52, 44 |
+| `onsale`'s openings, at 2.5M and 4.5M | The slowest call took 1.0 to 1.6 s |
+| A mark every 2 s at 1.5M, over 481 groups | p99 46 for lookups and 49 for writes. No second stood out |
+| Leaders that were taken for stalled, with no fault | 294 times in 340 s |

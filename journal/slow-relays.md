@@ -6,7 +6,7 @@ With one of six relays slowed on one machine, this alone took a run's p99 from 4
 
 ## The problem
 
-[Traced calls on 100 machines](bad-seconds-on-fleets.md) showed that two or three of the 20 relays had 50 to 80% of the slowest 3% of calls. Their calls took 42 to 68 ms on average, against 26.
+[Traced calls on 100 machines](bad-seconds-on-fleets.md) showed that three of the 20 relays had 39 to 88% of the slowest 3% of calls. The worst one's calls took 36 to 68 ms on average, against a median of about 26.
 They were other relays in each run, 21 s apart. The planner replaced a relay only after 10 s of calm, and only for delay outside its process. But a slow machine mostly stretches the relay's own turns.
 
 ## Options
@@ -28,3 +28,7 @@ They were other relays in each run, 21 s apart. The planner replaced a relay onl
 | With shares | 27, 27, 26 | 36 38 26 26; 37 44 25 25; 38 42 25 25 |
 
 The new build also had the thread that sends packets. A stopped process stops that thread too.
+
+## 100 machines
+
+Within one run at 2.5M, the rule was switched on and off every 6 s. Leaving out the first two seconds after each switch, the median second's p99 was 64.5 ms with it and 75.5 without, over 16 seconds each.
