@@ -41,7 +41,7 @@ Yet the hosts took 25 cores. So they take their time in very many short delays.
 
 ## The second fleet: traced calls
 
-This one was noisier: its floor at 2M had 21 and 54. TRACE1 traced one call in 2,048 through every process. These are reads at 2M, in two runs with nothing switched.
+This one was noisier: its floor at 2M had 21 and 54. Commit c8b1e82 traced one call in 2,048 through every process. These are reads at 2M, in two runs with nothing switched.
 
 | Stage | Median | Mean among the slowest 3% |
 |---|---|---|
@@ -71,7 +71,7 @@ The two runs with nothing switched differ as much as the others do, so this meth
 
 ## The third fleet: switches within one run
 
-TRACE2 is d19af22 with switches, which changed every 3 s, or 6 for the shares. The floor at 2.5M had 19 and 43. Each figure is the median of 14 to 21 seconds' p99.
+Commit f100ff9 is d19af22 with switches, which changed every 3 s, or 6 for the shares. The floor at 2.5M had 19 and 43. Each figure is the median of 14 to 21 seconds' p99.
 
 | | 2.5M | 4.5M |
 |---|---|---|
