@@ -19,7 +19,9 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [atomic-writes](atomic-writes.md) | Several keys at one instant: the deciding home coordinates, and no abort is logged |
 | [travelling-operations](travelling-operations.md) | `claim`, `take` and `delete-range` as chains of ordinary writes |
 | [several-keys-interfaces](several-keys-interfaces.md) | The new operations in the command, C and Python, and what each costs there |
-| [marks](marks.md) | One instant of the whole index, with no clock and no pause. Designed, and not built |
+| [marks](marks.md) | One instant of the whole index, with no clock and no pause |
+| [stream-of-changes](stream-of-changes.md) | Readers poll a stream that every replica derives |
+| [backups-of-one-instant](backups-of-one-instant.md) | A backup is sorted patches; the folder, and the standby |
 | [gateway](gateway.md) | The Redis protocol: order in a pipeline, "unknown", and cursors |
 | [scan-cursors](scan-cursors.md) | Why a cursor is a random number that one gateway remembers |
 | [expiry](expiry.md) | Holds that end: who erases them, by which clock, and how fast |
@@ -53,6 +55,12 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [memory](memory.md) | One figure, and what it covers |
 | [founding](founding.md) | Creating a cluster, and its directory |
 | [placement](placement.md) | Where replicas and data go; repair |
+| [five-replicas](five-replicas.md) | Recovery's rules for any number of voters, and what else assumed three |
+| [retiring-groups](retiring-groups.md) | How a cluster that shrinks sheds its groups |
+| [few-replica-sets](few-replica-sets.md) | Placing five, and bringing scattered sets back together |
+| [data-goes-where-there-is-room](data-goes-where-there-is-room.md) | Tight disks give replicas away |
+| [a-zone-returns](a-zone-returns.md) | A server's return restarts the wait for its neighbours |
+| [giving-disk-back](giving-disk-back.md) | Holes over LMDB's free pages |
 | [status-page](status-page.md) | Seeing the cluster, at no cost while nobody looks |
 | [outages](outages.md) | Saying which keys are not served, since when and why |
 | [stalled-members](stalled-members.md) | Replacing a server that answers and stores nothing |
@@ -68,6 +76,15 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [topology](topology.md) | The planner chooses a few relays for all traffic. This replaces relays-by-price |
 | [gathered-leaders](gathered-leaders.md) | One leader for each set of members, on the machine that loses least time |
 | [few-links-on-fleets](few-links-on-fleets.md) | What 100 machines made of those two |
+| [bad-seconds-on-fleets](bad-seconds-on-fleets.md) | Traced calls, faults at the peak, and the figures of 0.7.0 |
+| [slow-relays](slow-relays.md) | Clients leave a slow relay within two seconds |
+| [sending-thread](sending-thread.md) | A second thread writes a busy server's packets |
+| [cost-of-a-turn](cost-of-a-turn.md) | The waits of a relayed call, links that take turns, and spinning |
+| [a-busy-link-looks-clogged](a-busy-link-looks-clogged.md) | Reads were refused on a link with no queue |
+| [takeovers](takeovers.md) | Followers replace a silent leader within its lease |
+| [growing-queues](growing-queues.md) | An overload is a queue that has grown for three seconds |
+| [cold-clients](cold-clients.md) | Routes in linear time, which did not mend the cold start |
+| [moves-on-noise](moves-on-noise.md) | Only load that lasts, and does not shrink, moves a range |
 | [few-waits](few-waits.md) | A fixed turn and one gap, and why writes starved. This replaces batching |
 | [waiting-in-the-price](waiting-in-the-price.md) | Fixed prices for mirrors, and checks that overlap |
 | [witnesses](witnesses.md) | Confirming a read in the round trip that answers it |
@@ -86,6 +103,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [window](window.md) | What a caller may have out, and when the excess is refused |
 | [relays-by-price](relays-by-price.md) | Whether to go through a relay, and which |
 | [openings](openings.md) | Where the time of an opening goes, and what shortens it |
+| [openings-before-relays](openings-before-relays.md) | The first trace of an opening, in the simulator |
 | [pacing](pacing.md) | How long to let work gather |
 | [one-plan](one-plan.md) | One objective for cuts, joins and moves, and paying for a move before it is made |
 | [hot-ranges](hot-ranges.md) | Cutting by load, and spreading a bulk load |
@@ -142,7 +160,12 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [policies-earlier](policies-earlier.md) | The six policies, before mirrors |
 | [postgresql](postgresql.md) | The same purchases in PostgreSQL |
 | [attempts-to-break-quick-answers](attempts-to-break-quick-answers.md) | A review of witnesses, unlogged losers and repeated calls, and runs under faults |
-| [calls-refused-after-faults](calls-refused-after-faults.md) | The 11 of 20,160 new seeds that fail on 0.6.0. Open |
+| [calls-refused-after-faults](calls-refused-after-faults.md) | The 11 of 20,160 new seeds that failed on 0.6.0 |
+| [pins-that-never-ended](pins-that-never-ended.md) | Four lasting obstacles to a resolution, and one false alarm |
+| [every-attempt-meets-the-same-obstacle](every-attempt-meets-the-same-obstacle.md) | The other five of those seeds |
+| [late-holds-with-right-clocks](late-holds-with-right-clocks.md) | Late holds in an upgrade, and the early end that mending them exposed |
+| [attempts-to-break-the-stream](attempts-to-break-the-stream.md) | A late feeder overwrote a standby, and is now fenced off |
+| [attempts-to-break-0.7.0](attempts-to-break-0.7.0.md) | Retiring, holes, takeovers, five replicas and time: one early end |
 | [outside-check-of-0.6.0](outside-check-of-0.6.0.md) | The promises of release 0.6.0, with relays, witnesses and unlogged losers |
 | [outside-check-of-0.5.0](outside-check-of-0.5.0.md) | The promises of release 0.5.0, purchases included, on real processes |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | `onsale` before and after the fixes, on real processes |

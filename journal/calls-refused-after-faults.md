@@ -1,7 +1,7 @@
-# Calls that are still refused after faults
+# Calls that were refused after faults
 
-**Open.** Of 20,160 new seeds on ef6035b, 11 failed. Each failure is a lack of service or a late end; none reported a loss, a stale read or an early end.
-Their causes have not been traced, nor is it known which of them 0.5.0 had.
+Of 20,160 new seeds on ef6035b, 11 failed. Each failure is a lack of service or a late end; none reported a loss, a stale read or an early end.
+They are traced in [pins-that-never-ended](pins-that-never-ended.md) and [every-attempt-meets-the-same-obstacle](every-attempt-meets-the-same-obstacle.md). One of the two causes of 8100244 remains.
 
 The batch was 8,704 seeds of `passing-faults` from 3820001, 2,500 of each of the four kinds with faults of clocks from 8100001, and 112 of each of the other 13 from 3830001.
 
