@@ -45,7 +45,11 @@ def test_deleted_keys_give_their_disk_back_to_a_full_cluster(mount_small_disk, n
         fleet("delete-range", "--from", f"key{first + 50:07}", "--to", f"key{first + 1000:07}", *PATIENTLY)
 
     def files_are_small(status):
-        stored = sum(file.stat().st_blocks * 512 for file in fleet.directory.glob("*/nodes/*.lmdb"))
+        try:
+            stored = sum(file.stat().st_blocks * 512 for file in fleet.directory.glob("*/nodes/*.lmdb"))
+        except FileNotFoundError:
+            # A replica has just moved away.
+            return False
         return stored < 2 * sum(server["bytes"] for server in status["servers"])
 
     fleet.await_status(files_are_small)

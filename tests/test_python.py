@@ -307,6 +307,18 @@ def test_nor_does_a_second_as_the_delivery_resumes(cluster, key):
         assert not points and call.done()
 
 
+def assert_succeeds_in_child(job, *args):
+    def run():
+        job(*args)
+        # pytest-xdist may run tests on a bare thread, and Python 3.11 then fails to end the child.
+        os._exit(0)
+
+    child = multiprocessing.get_context("fork").Process(target=run, daemon=True)
+    child.start()
+    child.join(TIMEOUT_S)
+    assert child.exitcode == 0
+
+
 def test_forks_with_calls_in_flight(cluster, key):
     blocking = roamtree.Client(cluster.addresses, timeout=TIMEOUT_S)
     index = roamtree.AsyncClient(cluster.addresses, timeout=TIMEOUT_S)
@@ -327,11 +339,7 @@ def test_forks_with_calls_in_flight(cluster, key):
             in_flight = asyncio.create_task(insert_and_read(f"parent{number}"))
             for _ in range(2):
                 await asyncio.sleep(0)
-            child = multiprocessing.get_context("fork").Process(
-                target=in_child, args=(f"child{number}",), daemon=True)
-            child.start()
-            child.join(TIMEOUT_S)
-            assert child.exitcode == 0
+            assert_succeeds_in_child(in_child, f"child{number}")
             await asyncio.wait_for(in_flight, TIMEOUT_S)
             assert blocking.get(f"{key}child{number}") == b"child%d" % number
 
@@ -342,11 +350,7 @@ def test_a_child_may_take_over_its_parents_idle_loop(cluster, key):
     index = roamtree.AsyncClient(cluster.addresses, timeout=TIMEOUT_S)
     with asyncio.Runner() as runner:
         runner.run(index.insert(key, "parent"))
-        child = multiprocessing.get_context("fork").Process(
-            target=lambda: runner.run(index.delete(key, if_value="parent")), daemon=True)
-        child.start()
-        child.join(TIMEOUT_S)
-        assert child.exitcode == 0
+        assert_succeeds_in_child(lambda: runner.run(index.delete(key, if_value="parent")))
 
 
 def test_the_wheel_runs_the_program_in_the_reference(cluster, tmp_path):
