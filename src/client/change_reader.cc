@@ -106,7 +106,7 @@ void ChangeReader::pause(bool is_paused) {
 void ChangeReader::tick() {
   if (is_paused_ || is_tick_set_) return;
   begin_more();
-  std::vector<GroupId> groups;
+  std::vector<GroupId> groups = std::exchange(refused_, {});
   for (const auto& [group, legs] : place_.legs()) groups.push_back(group);
   for (const GroupId group : groups) read(group);
   is_tick_set_ = true;
@@ -201,6 +201,7 @@ void ChangeReader::take_answer(GroupId group, Leg& leg, const Result& result,
                                const pb::ChangeBatch& batch) {
   if (result.outcome != Outcome::kDone && result.outcome != Outcome::kNo) {
     reading_.erase(group);
+    refused_.push_back(group);
     return listener_.failed(result);
   }
   const bool was_unchecked = std::exchange(leg.is_unchecked, false);

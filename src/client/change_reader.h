@@ -114,6 +114,8 @@ class ChangeReader {
   std::set<GroupId> beginning_;
   std::set<GroupId> reading_;
   std::set<GroupId> put_off_;
+  // These are asked first, since a busy server refuses the last questions of a packet.
+  std::vector<GroupId> refused_;
   std::vector<walk::Change> changes_;
   // The engine outlives this, and its calls and timers watch this pointer.
   const std::shared_ptr<bool> alive_ = std::make_shared<bool>();

@@ -52,7 +52,9 @@ std::optional<Watched> Watch::answer(bool has_waited_enough) {
     failure_ = {.outcome = Outcome::kBadInput,
                 .message = "The token is from another cluster; begin a new watch."};
   }
-  if (failure_) return Watched{.result = std::move(*failure_)};
+  if (std::optional<Result> failure = std::exchange(failure_, std::nullopt)) {
+    return Watched{.result = std::move(*failure)};
+  }
   if (!reader_.is_in_force()) {
     if (changes_.empty()) return std::nullopt;
     return give(UINT64_MAX, reader_.place(), /*is_instant=*/false);
@@ -74,10 +76,12 @@ std::optional<Watched> Watch::answer(bool has_waited_enough) {
     notes_.given_mark = next_mark_->number;
     return give(notes_.given_mark, next_mark_->asked_at, /*is_instant=*/true);
   }
-  if (held_bytes_ <= kMostHeldBytes) return std::nullopt;
+  if (!holds_too_much()) return std::nullopt;
   return Watched{{.outcome = Outcome::kRefused,
                   .message = "No instant was reached; see `roamtree status`, and try again."}};
 }
+
+bool Watch::holds_too_much() const { return held_bytes_ > kMostHeldBytes; }
 
 void Watch::take_mark() {
   next_mark_ = std::make_shared<NextMark>(NextMark{reader_.place()});
@@ -86,6 +90,7 @@ void Watch::take_mark() {
                       if (wanted.expired()) return;
                       next_mark_->number = mark.number;
                       if (mark.number != 0) return wake_();
+                      next_mark_.reset();
                       failed({.outcome = Outcome::kRefused, .message = mark.problem});
                     });
 }

@@ -24,8 +24,10 @@ class Watch final : private ChangeReader::Listener {
   const KeyRange& range() const { return reader_.place().range(); }
   // It reads only while a call waits, so a slow caller makes it hold no more.
   void pause(bool is_paused) { reader_.pause(is_paused); }
-  // Returns nothing if the call should go on waiting. After a failure, the watch is of no more use.
+  // Returns nothing if the call should go on waiting. After a refusal the watch may be asked again,
+  // but after any other failure it is of no more use.
   std::optional<Watched> answer(bool has_waited_enough);
+  bool holds_too_much() const;
 
  private:
   struct NextMark {

@@ -20,6 +20,7 @@ Watches::~Watches() = default;
 
 void Watches::add(const WatchOptions& options, Callback done) {
   Waiting& call = waiting_.emplace_back();
+  call.token = options.resume;
   call.whole_instants = options.whole_instants;
   call.until = engine_.timers().now() + std::clamp<Duration>(options.wait, 0s, kLongestWait);
   call.done = std::move(done);
@@ -81,9 +82,12 @@ void Watches::turn(Instant now) {
 }
 
 void Watches::finish(Waiting call, Watched watched) {
-  if (watched.result.ok()) {
+  if (watched.result.ok()) call.token = watched.token;
+  const bool may_be_repeated = watched.result.outcome == Outcome::kRefused && !call.token.empty() &&
+                               call.watch != nullptr && !call.watch->holds_too_much();
+  if (watched.result.ok() || may_be_repeated) {
     call.watch->pause(true);
-    kept_.emplace(std::pair(watched.token, call.whole_instants),
+    kept_.emplace(std::pair(std::move(call.token), call.whole_instants),
                   Kept{std::move(call.watch), engine_.timers().now() + kKeptFor});
   }
   engine_.callback_guard().run([&] { std::exchange(call.done, nullptr)(std::move(watched)); });

@@ -3,6 +3,8 @@
 // Each call stands alone: its token says all that is needed to go on, so there is no handle to
 // close, and a call may be repeated, or made by another process. Only for speed, the Watch that
 // answered is kept for a while under the token that it gave, and the next call carries on with it.
+// One that was refused is kept under the token that it had, or else it could get nowhere until all
+// its groups answered the same call.
 #pragma once
 
 #include <functional>
@@ -40,6 +42,7 @@ class Watches {
     // Null if the call has bad input.
     std::unique_ptr<Watch> watch;
     std::string input_error;
+    std::string token;
     bool whole_instants = false;
     Instant until;
     Callback done;
