@@ -101,7 +101,10 @@ bool may_mislead_older_homes(const replica::Host& replicas, const net::Transport
     return !group_of(*replica).time().binds_every_home() &&
            std::ranges::any_of(replica->members(), may_be_behind);
   };
-  return own.id != 0 && std::ranges::any_of(replicas.replicas(), may_be_misled);
+  // Its groups count its clock before it has opened their replicas, and also if it has lost those.
+  const bool knows_its_groups = replicas.has_started() && !replicas.replicas().empty();
+  return own.id != 0 &&
+         (!knows_its_groups || std::ranges::any_of(replicas.replicas(), may_be_misled));
 }
 
 }  // namespace roamtree::home
