@@ -60,3 +60,8 @@ On an idle cluster, the command and Python each saw a change after 27 ms at the 
 
 - A token names every branch of its range, at about 15 bytes each. For 21,000 branches that would be 300 KB. The command therefore prints a long token at most every 400 ms, and takes one on standard input. A token of cursors alone would need each group to work out which keys it had at a cursor.
 - One group that is unavailable for a whole timeout ends a watch's call, and a resumed watch checks every cursor before it gives anything. So a watch of many groups waits for all of them.
+
+## A refusal threw a watch away
+Three of some 4,000 seeds ended with a watcher that was refused as "overloaded" for two minutes on an idle cluster. In the one that was read, servers admit two operations in a turn. A refusal by one group ended the watch, and the next call asked all the groups again in the same order. A refused watch is now kept under its token, and refused groups are asked first. The two were not measured apart.
+
+In another seed watchers fell behind 27 times. Its subscriptions last 1.2 to 2.4 s, and the simulator's watchers rested for up to 3 s. One that falls behind after the last writes have begun now rests for half a second at most.

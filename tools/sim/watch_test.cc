@@ -145,6 +145,21 @@ TEST_P(WatchStory, ATokenIsGoodForAMinuteInAnotherProcess) {
   }
 }
 
+TEST_P(WatchStory, ARefusalLosesNothingThatOtherGroupsAnswered) {
+  alice.restart();
+  const auto drop_reads_of = [&](const std::string& key) -> Trap& {
+    return cluster.intercept([group = cluster.owner_of(key)](const Message& one) {
+      return one.continuation().has_read_changes() && GroupId{one.continuation().group()} == group;
+    });
+  };
+  Trap& first = drop_reads_of("a1");
+  ASSERT_EQ(next().result.outcome, Outcome::kRefused);
+  first.disarm();
+  Trap& second = drop_reads_of("b1");
+  EXPECT_TRUE(next().in_force);
+  second.disarm();
+}
+
 TEST_P(WatchStory, NothingIsKeptOnceNobodyWatches) {
   bob.put("a1", "kept");
   EXPECT_GT(most_bytes_kept_by_a_server(), 0);
