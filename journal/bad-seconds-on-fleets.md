@@ -91,3 +91,27 @@ There was no error at either rate. The differences at 2.5M in the first four row
 | `onsale`'s openings, at 2.5M and 4.5M | The slowest call took 1.0 to 1.6 s |
 | A mark every 2 s at 1.5M, over 481 groups | p99 46 for lookups and 49 for writes. No second stood out |
 | Leaders that were taken for stalled, with no fault | 294 times in 340 s |
+
+## The fourth fleet: ea836b2
+
+[The manual](../docs/performance.md#a-fleet) has its runs, all of which are listed there. They ran in the order: cold start, 1.5M, 3M, the floors, 2M, 4.5M, `drop`, the zone, 6M, and then 72a7bf6, after a warm-up.
+Since the third fleet there were links that take turns, spinning, later takeovers, fewer moves, and leaders that leave their neighbours. Their own shares are not known, and the machines were others.
+
+- Leaders were taken for stalled 7 times in six minutes, against 294. The directory changed 55 times in five, against about 120.
+- 2M was no quicker than 3M. The hosts took half as much again during it, so the noise outweighs the rate there.
+- At 6M relays were 68% busy and leaders 59%, on average. What set its p99 was not traced.
+- We spent too little of the time on 72a7bf6. It had been overwhelmed at 1.5M on a slow fleet, but here it nearly met the limit, and was not tried higher.
+
+The fleet figures of 0.6.0, on slower machines, were a p99 of 60 / 62 at 1M, 55 / 58 with 55 errors at 1.5M, and 468 / 233 with 0.3% failed at 3M. There 72a7bf6 had 42 / 53 at 1M and 1,081 / 1,147 at 1.5M, and the floor 43.
+
+## One machine: 0.6.0 against 9969007
+
+Three runs each of 7 s, in turn, after a ramp of 4 s. Each cell has the worst kind's p99.
+
+| | 0.6.0 | New |
+|---|---|---|
+| `onsale`, 20 clients, 1.7M | 369, 1,104, 1,120 | 181, 123, 41 |
+| `hotkey`, 100 clients, 1.5M | 16, 16, 16 | 16, 25, 16 |
+| `append`, 100 clients, 250,000 | 871; 30,611 errors; 584 | 107,039 errors; 1,598; 11,256 errors |
+
+`append` is beyond the capacity of both, and the new code does worse there. That was not traced.
