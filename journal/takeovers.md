@@ -64,3 +64,5 @@ The patience is now also four times the longest recent silence, since a stall is
 
 Before that, and with waits of three gaps, followers on many machines stood 0.7 times a second at 2.5M, and twice a second at 4.5M, with no fault. Hence seven gaps; that rate has not been measured again.
 With a gap of 5 ms and 700,000 on four homes, pauses of 45 and 60 ms cost calls of 228 to 687 ms with those waits, and 87 to 483 with the longer ones, which begin no takeover so soon. Handing back cost up to 100 ms.
+
+The quick hand-back from a relay was taken out again. With it five stories failed, and in two a group was without a leader while a crowd waited.

@@ -225,13 +225,7 @@ void ReplicaReconciler::return_leadership(replica::Replica& replica, Assignment&
   const bool is_surge =
       slow_server_detector_.is_saturated(self_) || slow_server_detector_.is_saturated(wanted);
   const int doublings = is_surge ? kMostDoublings : assignment.recent_handovers;
-  // A relay that has taken a busy group over is the cause of the surge, so at first it does not
-  // wait.
-  const bool is_urgent = assignment.recent_handovers == 0 && directory_.is_relay(self_) &&
-                         !directory_.is_relay(wanted);
-  const Duration delay =
-      is_urgent ? 2 * settings_.tick : settings_.hand_over_delay * (1 << doublings);
-  if (now - assignment.caught_up_since < delay) return;
+  if (now - assignment.caught_up_since < settings_.hand_over_delay * (1 << doublings)) return;
   // The next leader would count the silence afresh.
   if (now - assignment.caught_up_since < kTimeForTwoDemotions && has_one_of_many_to_demote(replica))
     return;
