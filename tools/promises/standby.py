@@ -93,6 +93,36 @@ def harass(follower: Follower, feeder: Feeder, storm: threading.Thread) -> None:
         victim.start()
 
 
+def put_to_sleep(follower: Follower, feeder: Feeder) -> subprocess.Popen:
+    """Pauses the feeder while it awaits an answer of the standby, and starts another."""
+    last = follower.printed[-1][0]
+    wait(lambda: max(re.findall(r"20\S+Z", Path("feeder.out").read_text()), default="") >= last, 20)
+    sleeper, standby = feeder.process, start_standby()
+    for process in standby:
+        os.kill(process, signal.SIGSTOP)
+    follower.prints(1)
+    sleep(0.7)
+    sleeper.send_signal(signal.SIGSTOP)
+    for process in standby:
+        os.kill(process, signal.SIGCONT)
+    sleep(1)
+    feeder.start()
+    return sleeper
+
+
+def wake(sleeper: subprocess.Popen) -> None:
+    def permanent_rows() -> set[str]:
+        return {row for row in run("dump", *STANDBY).stdout.splitlines() if row.count("\t") == 1}
+
+    before = permanent_rows()
+    sleeper.send_signal(signal.SIGCONT)
+    wait(lambda: sleeper.poll() is not None, 20)
+    changed, code = before ^ permanent_rows(), sleeper.poll()
+    what = f"a feeder woke after the takeover, changed {len(changed)} rows, and ended with {code}"
+    expect("K15", before and not changed and code == BAD, what)
+    sleeper.kill()
+
+
 @faults.tests("O5 G7")
 def standby_takes_over(a: Server, *_: Server) -> None:
     """After a storm, the cluster loses its power. Earlier instants, and a file, are then restored too."""
@@ -114,6 +144,7 @@ def standby_takes_over(a: Server, *_: Server) -> None:
     backup.join()
     faults.kill_all(*servers[:3])
     wait(is_healthy, 60)
+    sleeper = put_to_sleep(follower, feeder)
     safe = now()
     expect("K13", follower.prints(2), "the follower printed two instants after the outage")
     hold(0, 0.3)  # The feeder is then likely to be in the middle of one.
@@ -123,6 +154,7 @@ def standby_takes_over(a: Server, *_: Server) -> None:
     restore("K14", safe, now(), FOLDER)
     heal()
     start(*servers)
+    wake(sleeper)
     for at, printed in rng.sample(follower.printed, min(4, len(follower.printed))):
         said = restore("K13", follower.began, printed, FOLDER, "--at", at, "--replace")
         expect("K13", at in said, f"--at {at} took that instant")
