@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "net/fork_gate.h"
+#include "net/trial.h"
 
 namespace roamtree::net {
 
@@ -42,7 +43,11 @@ bool EventLoop::pause(Instant deadline) {
   const Instant began = clock_.now();
   if (began >= turns_.resume_at()) return true;
   const Instant until = std::min({turns_.resume_at(), network_.next_flush(), deadline});
-  sleep_for(until - began);
+  if (trial::spins && trial::is_server) {
+    while (clock_.now() < until) sched_yield();
+  } else {
+    sleep_for(until - began);
+  }
   // A turn taken at the deadline would just miss the work that the caller is about to bring.
   const Instant now = clock_.now();
   if (until > began) note_wake_up(until, now);
