@@ -5,6 +5,8 @@
 #include "base/bound.h"
 #include "base/probes.h"
 
+#include "net/capacity_trial.h"
+
 namespace roamtree::client {
 namespace {
 
@@ -72,7 +74,7 @@ Engine::Departure Engine::next_departure() {
   const PeerId relay = walker_.relays().usual();
   const Instant sent_at = transport_.last_sent_to(relay);
   const Duration gap = transport_.gap_to(relay);
-  return {sent_at + gap * 3 / 4, sent_at + gap};
+  return {sent_at + gap * 3 / 4, sent_at + ((net::capacity_trial & 8) && pending_calls_.size() > 0 ? gap * 3 / 2 : gap)};
 }
 
 void Engine::receive(LinkId from, std::string_view bytes) {

@@ -6,6 +6,8 @@
 #include <iterator>
 #include <utility>
 
+#include "net/capacity_trial.h"
+
 namespace roamtree::net {
 namespace {
 
@@ -46,14 +48,14 @@ void Sender::judge(Instant now, Duration loop_busy) {
   if (2 * std::exchange(late_batches_, 0) > std::exchange(batches_, 0) + 1) {
     rests_until_ = now + kRest;
   }
-  is_used_ = share >= least_share_ && now >= rests_until_ &&
+  is_used_ = !(capacity_trial & 1) && share >= (capacity_trial & 2 ? 0.3 : least_share_) && now >= rests_until_ &&
              sched_getaffinity(0, sizeof cores_, &cores_) == 0 && CPU_COUNT(&cores_) > 1;
 }
 
 // A kernel in a virtual machine often runs a thread on the core of the one that woke it, although
 // others are idle.
 void Sender::keep_off_this_core() {
-  const int core = sched_getcpu();
+  const int core = capacity_trial & 4 ? 1000 : sched_getcpu();
   if (core < 0 || std::exchange(avoided_core_, core) == core) return;
   cpu_set_t others = cores_;
   CPU_CLR(core, &others);

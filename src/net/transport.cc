@@ -7,6 +7,8 @@
 #include "base/serialize.h"
 #include "net/fields.h"
 
+#include "net/capacity_trial.h"
+
 namespace roamtree::net {
 namespace {
 
@@ -247,8 +249,10 @@ Instant Transport::flush() {
     // A packet that has reached a bound is full, and would only have requests refused meanwhile.
     const bool has_room = encoded_bytes_ < settings_.max_pending_bytes &&
                           peer.encoded.size() <= settings_.max_backlog_bytes;
-    if (now < peer.due_at - early && has_room) {
-      next_due = std::min(next_due, peer.due_at);
+    const bool awaits = (capacity_trial & 8) && peer.packet_at < peer.sent_at && peer.due_at > peer.sent_at;
+    const Instant due_at = awaits ? peer.sent_at + gap_to(peer) * 3 / 2 : peer.due_at;
+    if (now < due_at - early && has_room) {
+      next_due = std::min(next_due, due_at);
       return false;
     }
     if (peer.asks) peer.unanswered_since = std::min(peer.unanswered_since, now);
