@@ -7,6 +7,11 @@
 
 #include "net/capacity_trial.h"
 
+namespace roamtree::net {
+extern double to_homes_ms;
+Instant in_phase(Instant, Duration, PeerId, double);
+}
+
 namespace roamtree::client {
 namespace {
 
@@ -74,6 +79,10 @@ Engine::Departure Engine::next_departure() {
   const PeerId relay = walker_.relays().usual();
   const Instant sent_at = transport_.last_sent_to(relay);
   const Duration gap = transport_.gap_to(relay);
+  if (net::to_homes_ms > 0 && directory_.gap() > 0ns) {
+    const Instant due = net::in_phase(sent_at, directory_.gap(), relay, 0);
+    return {due, due};
+  }
   return {sent_at + gap * 3 / 4, sent_at + ((net::capacity_trial & 8) && pending_calls_.size() > 0 ? gap * 3 / 2 : gap)};
 }
 

@@ -37,7 +37,12 @@ void EventLoop::run_until(Process& process, Instant deadline) {
 }
 
 // Returns whether the pause, if any, is over. Delayed frames interrupt it, so as to leave on time.
+extern Instant trial_due;
 bool EventLoop::pause(Instant deadline) {
+  if (trial_due != kNever) {
+    sleep_for(std::min(trial_due, network_.next_flush()) - clock_.now());
+    return clock_.now() >= trial_due;
+  }
   if (!turns_.is_pacing() || network_.is_behind()) return true;
   const Instant began = clock_.now();
   if (began >= turns_.resume_at()) return true;
@@ -53,7 +58,7 @@ bool EventLoop::pause(Instant deadline) {
 bool EventLoop::wait(Instant deadline) {
   const Instant now = clock_.now();
   const Instant due =
-      turns_.is_pacing() ? now : std::min(turns_.wanted_at(), network_.next_delivery());
+      turns_.is_pacing() || trial_due != kNever ? now : std::min(turns_.wanted_at(), network_.next_delivery());
   const Instant until = std::min({due, network_.next_flush(), deadline});
   bool has_tasks = false;
   {

@@ -66,6 +66,16 @@ std::string_view take_part(std::string_view& fields) {
 
 }  // namespace
 
+// A trial for one machine, whose processes share a clock: each relay and its clients keep a timetable.
+double to_homes_ms = std::getenv("X_A") ? std::atof(std::getenv("X_A")) : 0;
+double to_clients_ms = std::getenv("X_B") ? std::atof(std::getenv("X_B")) : 0;
+Instant trial_due = kNever;
+Instant relayed_at{};
+Instant in_phase(Instant sent_at, Duration gap, PeerId relay, double phase_ms) {
+  const Duration phase = 1ns * static_cast<int64_t>(raw(relay) % gap.count() + phase_ms * 1e6);
+  return Instant{} + phase + ((sent_at.time_since_epoch() - phase + gap / 4) / gap + 1) * gap;
+}
+
 Transport::Transport(Network& network, const Clock& clock, PeerId self, std::string address,
                      const TransportSettings& settings)
     : PacketOpener(network, clock, self, std::move(address)), settings_(settings) {}
@@ -200,7 +210,13 @@ Transport::Peer& Transport::schedule(PeerId id, flow::Urgency urgency) {
   if (peer.due_at == kNever) scheduled_.push_back(id);
   Duration wait = urgency == flow::Urgency::kAtOnce ? 0ns : gap_to(peer);
   if (urgency == flow::Urgency::kPiggybacked) wait += wait / 2;
-  peer.due_at = std::min(peer.due_at, peer.sent_at + wait);
+  Instant due = peer.sent_at + wait;
+  if (to_homes_ms > 0 && urgency == flow::Urgency::kBatched && cluster_gap_ > 0ns) {
+    const double phase_ms = address_.empty() ? 0 : peer.address.empty() ? to_clients_ms : to_homes_ms;
+    if (!address_.empty() && peer.address.empty()) relayed_at = flushed_at_;
+    due = in_phase(peer.sent_at, cluster_gap_, address_.empty() ? id : self_, phase_ms);
+  }
+  peer.due_at = std::min(peer.due_at, due);
   return peer;
 }
 
@@ -245,7 +261,7 @@ Instant Transport::flush() {
   std::erase_if(scheduled_, [&](PeerId id) {
     Peer& peer = peer_for(id);
     // A client that is awake a little early need not wake again.
-    const Duration early = address_.empty() ? (peer.due_at - peer.sent_at) / 4 : 0ns;
+    const Duration early = address_.empty() && to_homes_ms == 0 ? (peer.due_at - peer.sent_at) / 4 : 0ns;
     // A packet that has reached a bound is full, and would only have requests refused meanwhile.
     const bool has_room = encoded_bytes_ < settings_.max_pending_bytes &&
                           peer.encoded.size() <= settings_.max_backlog_bytes;
@@ -262,6 +278,7 @@ Instant Transport::flush() {
     return true;
   });
   flushes_++;
+  trial_due = now < relayed_at + 50ms ? std::min(in_phase(network_.loop_times().turn_began - cluster_gap_ / 4, cluster_gap_, self_, to_homes_ms), in_phase(network_.loop_times().turn_began - cluster_gap_ / 4, cluster_gap_, self_, to_clients_ms)) : kNever;
   return next_due;
 }
 
