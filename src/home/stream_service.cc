@@ -149,9 +149,16 @@ Instant StreamService::turn(Instant now) {
   if (wanted_.empty() && !stream_.has_subscriptions()) return review_at_ = kNever;
   if (leadership_.group().level() < kStreams || !leadership_.has_applied(logged_at_)) return kNever;
   const std::chrono::milliseconds interval(kReviewIntervalMs.value());
-  review_at_ = std::min(review_at_, now + interval);
+  // Reviews fall on multiples of the interval in the group's time, so that a new home does not put
+  // them off. One that is far too late is left out, since the next would follow too soon.
+  const std::chrono::milliseconds late(leadership_.time_ms() % interval.count());
+  const Instant next_review_at = now + interval - late;
+  const bool is_review = now >= review_at_ && late < interval / 8;
+  if (review_at_ == kNever ? leadership_.has_applied_earlier_terms()
+                           : now >= review_at_ && !is_review) {
+    review_at_ = next_review_at;
+  }
   std::erase_if(wanted_, [this](const KeyRange& range) { return stream_.is_renewed(range); });
-  const bool is_review = now >= review_at_;
   if (wanted_.empty() && !is_review) return review_at_;
 
   pb::Command command;
@@ -163,7 +170,7 @@ Instant StreamService::turn(Instant now) {
   wanted_.clear();
   if (is_review) {
     kReviewIntervalMs.note_use(interval.count());
-    review_at_ = now + interval;
+    review_at_ = next_review_at;
   }
   return review_at_;
 }

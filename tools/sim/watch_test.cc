@@ -154,6 +154,18 @@ TEST_P(WatchStory, NothingIsKeptOnceNobodyWatches) {
   EXPECT_EQ(next().result.outcome, Outcome::kNo);
 }
 
+TEST_P(WatchStory, SubscriptionsEndThoughHomesKeepChanging) {
+  const GroupId group = cluster.owner_of("a1");
+  for (size_t change = 0; change < 16; change++) {
+    const std::vector<PeerId> members = alice.engine().directory().members_of(group);
+    cluster.leader_of(group).process().replicas().find(group)->transfer_leadership(
+        members[change % members.size()]);
+    cluster.wait(10s);
+  }
+  bob.put("a1", "not kept");
+  EXPECT_EQ(most_bytes_kept_by_a_server(), 0);
+}
+
 TEST_P(WatchStory, ALapseIsReportedThoughAnotherWatcherKeptTheStreamAlive) {
   options = {.from = "a", .to = "a9"};
   next();
