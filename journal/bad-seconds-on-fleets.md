@@ -115,3 +115,19 @@ Three runs each of 7 s, in turn, after a ramp of 4 s. Each cell has the worst ki
 | `append`, 100 clients, 250,000 | 871; 30,611 errors; 584 | 107,039 errors; 1,598; 11,256 errors |
 
 `append` is beyond the capacity of both, and the new code does worse there. That was not traced.
+
+## One machine: the figures of 0.6.0
+
+Three runs each of ef6035b and 72a7bf6, in turn: `busy` for 65 s, and the others for 10. Latencies are for lookups / writes.
+
+| Row | Version | p50 | Writes' p99 | Runs within the limit |
+|---|---|---|---|---|
+| `idle` | 72a7bf6 | 0.30 to 0.38 / 1.0 to 1.3 | 2.0 to 2.3 | 3 |
+| | 0.6.0 | 0.37 / 0.93 to 0.99 | 2.0 to 2.1 | 3 |
+| `busy --rate 1200000 --ramp --warmup 5`: 20 clients, limit 10 ms | 72a7bf6 | 3.3 to 3.5 / 5.9 to 6.1 | 11.1 to 12.2 | 0 |
+| | 0.6.0 | 2.3 to 2.4 / 3.3 to 3.4 | 7.4 to 8.0 | 2 |
+| `many-clients`: 200 clients 2 ms away, 500,000 a second, limit 50 ms | 72a7bf6 | 9.7 to 14 / 15 to 25 | 23 to 62 | 2 |
+| | 0.6.0 | 14 to 16 / 16 to 18 | 27 to 29 | 3 |
+
+At 1.2M this release spends a fifth more of the servers' CPU, 9.4 µs a call against 7.8.
+With 200 clients, relays add about 5 ms to a lookup. They cut a call's CPU from 30 to 17 µs in the client, and from 20 to 12 in the servers.
