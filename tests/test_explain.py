@@ -2,7 +2,7 @@
 
 import pytest
 from harness import PATIENTLY, wait_until
-from spread import ROWS, SMALL_NODES, apart, fill, text_of
+from spread import ROWS, SMALL_NODES, apart, fill, group_of, text_of
 from test_monitoring import total
 
 
@@ -16,17 +16,27 @@ def explained(cluster, *command, stdin=""):
 
 @pytest.mark.sanitized
 def test_explain_names_the_groups_and_changes_nothing(spread, key, tmp_path):
-    a, b, c = apart(spread, key)
     steps = tmp_path / "steps"
-    steps.write_text(text_of(("put", b, "x"), ("add", a, 1), ("put", b + "2", "x")))
     before = spread("dump").stdout
 
-    assert [keys for keys, _ in explained(spread, "atomic", steps)] == ["step 1 and 1 more", "step 2"]
-    assert [keys for keys, _ in explained(spread, "claim", "-", 1, "x", "--with", steps, stdin=text_of(
-        (c, "01", "09"), (c + "2/", 1, 2), (a, "01", "09")))] == [
-        f"from {c}01", f"from {a}01", "step 1 and 1 more", "step 2"]
-    assert explained(spread, "add", a, -1) == explained(spread, "touch", a, "--permanent")
-    assert explained(spread, "add", a, -1) != explained(spread, "add", b, -1)
+    def explained_at_rest():
+        """None if keys moved meanwhile, as they may while other tests' data is evened out."""
+        a, b, c = apart(spread, key)
+        groups = [group_of(spread, prefix) for prefix in (a, b, c)]
+        steps.write_text(text_of(("put", b, "x"), ("add", a, 1), ("put", b + "2", "x")))
+        spans = text_of((c, "01", "09"), (c + "2/", 1, 2), (a, "01", "09"))
+        found = (a, c, explained(spread, "atomic", steps),
+                 explained(spread, "claim", "-", 1, "x", "--with", steps, stdin=spans),
+                 explained(spread, "add", a, -1), explained(spread, "touch", a, "--permanent"),
+                 explained(spread, "add", b, -1))
+        is_at_rest = len(set(groups)) == 3 and groups == [group_of(spread, prefix) for prefix in (a, b, c)]
+        return found if is_at_rest else None
+
+    a, c, atomic, claim, add_to_a, touch_a, add_to_b = wait_until(explained_at_rest)
+    assert [keys for keys, _ in atomic] == ["step 1 and 1 more", "step 2"]
+    assert [keys for keys, _ in claim] == [f"from {c}01", f"from {a}01", "step 1 and 1 more", "step 2"]
+    assert add_to_a == touch_a
+    assert add_to_a != add_to_b
     for command in "take", "count", "delete-range":
         stretches = explained(spread, command, "--from", "00001", "--to", f"{ROWS:05}")
         assert stretches[0][0] == "from 00001" and len({group for _, group in stretches}) >= 3

@@ -93,7 +93,8 @@ def test_every_kind_of_change(new_cluster, key):
 
 
 def test_the_rows_come_before_the_first_token(spread):
-    with watching(spread, "--with-rows") as watcher:
+    # Another test of this cluster claims the numbers that follow.
+    with watching(spread, "--with-rows", "--to", f"{ROWS:05}") as watcher:
         rows = [line for line in watcher.batch() if line[1].isdigit()]
     assert sorted(rows) == [("put", f"{row:05}", FILLER) for row in range(ROWS)]
 
