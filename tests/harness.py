@@ -50,9 +50,10 @@ def assert_one_sentence(result, *words):
 
 def wait_until(condition):
     deadline = time.monotonic() + TIMEOUT_S
-    while not condition():
+    while not (result := condition()):
         assert time.monotonic() < deadline, "waited in vain"
         time.sleep(0.02)
+    return result
 
 
 @contextlib.contextmanager
