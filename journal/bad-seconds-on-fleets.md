@@ -131,3 +131,9 @@ Three runs each of ef6035b and 72a7bf6, in turn: `busy` for 65 s, and the others
 
 At 1.2M this release spends a fifth more of the servers' CPU, 9.4 µs a call against 7.8.
 With 200 clients, relays add about 5 ms to a lookup. They cut a call's CPU from 30 to 17 µs in the client, and from 20 to 12 in the servers.
+
+## A core for each client, taken back
+
+9cb184a let `scripts/measure` put a client on a core that takes interrupts, so that none shared a core. At 1.2M, ea836b2 then had p99s of 63, 3,111 and 13 ms, and 72a7bf6 had 10, 13 and 19.
+All kinds of call had the same p99 in the first two, which suggests one client that fell behind. With the former script the same programs had 7.4, 7.7 and 8.1, so the change was reverted.
+Why 72a7bf6's clients bore it was not traced. The runs at 1.7M above had that placement too.

@@ -33,14 +33,11 @@ def disk_interrupt_cores() -> set[int]:
     return {core for core, count in taken.items() if 2 * count > sum(taken.values())}
 
 
-def share_cores(server_cores=None, clients=0):
+def share_cores(server_cores=None):
     """Returns the servers' and the clients'. They have none in common, unless none is left over."""
     cpus = sorted(os.sched_getaffinity(0))
     count = server_cores or (12 if len(cpus) >= 24 else (len(cpus) + 1) // 2)
     quiet = sorted(set(cpus[count:]) - disk_interrupt_cores())
-    # Two clients on one core would run out of time long before one beside the interrupts.
-    if len(quiet) < clients <= len(cpus[count:]):
-        quiet = cpus[count:]
     return cpus[:count], quiet or cpus[count:] or cpus
 
 

@@ -94,7 +94,7 @@ def loaded_trial(programs: Path, flags: Flags, server_cores: int | None) -> Iter
     flags = dict(flags)
     [servers] = flags.pop("--servers", [None])
     [base_port] = flags.pop("--base-port", [BASE_PORT])
-    server_cpus, client_cpus = share_cores(server_cores, int(flags.get("--clients", [0])[0]))
+    server_cpus, client_cpus = share_cores(server_cores)
     with contextlib.ExitStack() as cleanup:
         path = os.environ["PATH"]
         cleanup.callback(lambda: os.environ.update(PATH=path))
