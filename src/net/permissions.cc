@@ -44,7 +44,7 @@ constexpr Permission kPermissions[] = {
     {kReadOnly, "MarkQuery", "nonce wanted_after"},
     {kReadWrite, "MarkQuery", "standby_change"},
     {kReadWrite, "StandbyChange", "from to"},
-    {kReadWrite, "Standby", "series number time_ms low high next_number fence replaces"},
+    {kReadWrite, "Standby", "series number time_ms low high next_number fence replaces rollbacks"},
     {kServer, "ControlMessage", "mark_answer"},
     {kServer, "ControlMessage", "topology_notice"},
 
