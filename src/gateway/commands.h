@@ -88,4 +88,13 @@ Job plan_for_fault(const RequestReader& reader, const Context& context);
 // error reply.
 Job plan_next_command(Arguments& arguments, Context& context);
 
+// Returns a job that runs `body` on a view of these keys, all at one instant. There may be none, or
+// repeats. Unless `may_write`, the body must not write.
+Job transact(std::vector<std::string> keys, bool may_write, Body body);
+// Runs a script's command on the view, and returns its reply in RESP2. Throws a Rejection if the
+// command fails, is not one on named keys, or would write though `may_write` is false.
+std::string run_on(View& view, Words words, bool may_write, SharedState& shared_state);
+// Whether the connection's rights, and the gateway's own, let it write.
+bool may_write(const Context& context);
+
 }  // namespace roamtree::gateway
