@@ -62,9 +62,6 @@ endfunction()
 
 include(GNUInstallDirs)
 
-# All that is installed, without the tests.
-add_custom_target(programs)
-
 # roamtree_program(NAME LAYER) builds the current folder's main.cc into bin/NAME.
 function(roamtree_program name layer)
   add_executable(${name} main.cc)

@@ -19,7 +19,6 @@ set_target_properties(roamtree_library PROPERTIES
   VERSION ${PROJECT_VERSION}
   SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR}
   LINK_DEPENDS ${exported_symbols})
-add_dependencies(programs roamtree_library)
 
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/roamtree)
 install(TARGETS roamtree_library EXPORT roamtree)

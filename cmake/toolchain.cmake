@@ -10,8 +10,9 @@ set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 
-add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers
-                    -fno-omit-frame-pointer -fno-semantic-interposition)
+# A user's compiler may have warnings that ours lacks, which must not stop the client from building.
+add_compile_options(-Wall -Wextra -Wshadow $<$<NOT:$<BOOL:${ROAMTREE_CLIENT_ONLY}>>:-Werror>
+                    -Wno-missing-field-initializers -fno-omit-frame-pointer -fno-semantic-interposition)
 # GCC 12 reports these inside its own std::string and std::optional (GCC bugs 105329 and 80635).
 add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized>")
 
@@ -32,6 +33,6 @@ if(ROAMTREE_PLANTED_BUGS)
 endif()
 
 find_program(CCACHE ccache)
-if(CCACHE)
+if(CCACHE AND NOT CMAKE_CXX_COMPILER_LAUNCHER)
   set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE})
 endif()

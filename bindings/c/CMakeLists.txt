@@ -20,7 +20,6 @@ set_target_properties(roamtree_c PROPERTIES
   BUILD_WITH_INSTALL_RPATH ON
   INSTALL_RPATH $ORIGIN
   LINK_DEPENDS ${exported_symbols})
-add_dependencies(programs roamtree_c)
 install(TARGETS roamtree_c EXPORT roamtree)
 
 file(RELATIVE_PATH from_libraries_to_headers ${CMAKE_INSTALL_FULL_LIBDIR} ${CMAKE_INSTALL_FULL_INCLUDEDIR})

@@ -110,7 +110,10 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /var/lib/roamtree}
             - {name: credentials, mountPath: /etc/roamtree/server, readOnly: true}
+            # `roamtree restore -` keeps a copy of its input here.
+            - {name: scratch, mountPath: /tmp}
       volumes:
+        - {name: scratch, emptyDir: {}}
         - name: credentials
           secret: {secretName: roamtree-server, defaultMode: 288}  # 0440
   volumeClaimTemplates:

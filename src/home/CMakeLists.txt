@@ -1,1 +1,2 @@
-roamtree_layer(home SUBFOLDERS atomic marks move USES roamtree_balance roamtree_group roamtree_replica)
+roamtree_layer(home SUBFOLDERS atomic marks move USES roamtree_balance roamtree_group roamtree_replica
+               WITHOUT client)

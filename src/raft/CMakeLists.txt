@@ -1,5 +1,5 @@
-roamtree_layer(raft USES roamtree_base roamtree_proto WITHOUT net store TEST_SHARDS 6
-               TEST_USES roamtree_raft_testing)
+roamtree_layer(raft USES roamtree_base roamtree_proto WITHOUT net store routing walk balance client
+               TEST_SHARDS 6 TEST_USES roamtree_raft_testing)
 
 if(ROAMTREE_TESTS)
   add_library(roamtree_raft_testing STATIC testing/group.cc testing/safety_checker.cc testing/server.cc)
