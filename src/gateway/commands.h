@@ -13,6 +13,7 @@
 #include "gateway/job.h"
 #include "gateway/resp.h"
 #include "gateway/settings.h"
+#include "gateway/view.h"
 
 namespace roamtree::gateway {
 
