@@ -8,14 +8,15 @@ import functools
 import itertools
 import os
 import shutil
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
 from harness import (BAD_INPUT, BENCH, DONE, NO, TIMEOUT_S, PATIENTLY, ROAMTREE, ROOT,
-                     assert_promises_kept, in_background, lines, request_id, roamtree,
+                     assert_promises_kept, free_ports, in_background, lines, request_id, roamtree,
                      save_history, wait_until)
-from hostile import Link
+from hostile import HungUp, Link, tls_context
 from load import Caller, contend_for_seats, under_load
 from test_disk_faults import fill_up, mount_small_disk  # noqa: F401 (a fixture)
 from test_python import roamtree as package
@@ -376,3 +377,19 @@ def test_a_disk_that_fills_during_an_upgrade_holds_no_group_back(mount_small_dis
         if server is fleet.servers[0]:
             fill_up(server)
     await_newest_level(fleet)
+
+
+def test_an_old_server_refuses_a_certificate_with_prefixes(tmp_path):
+    roamtree("certs", "--dir", tmp_path)
+    roamtree("certs", "--dir", tmp_path, "--role", "read-only", "--name", "team", "--read", "a/")
+    address = f"127.0.0.1:{free_ports(1)}"
+    with subprocess.Popen([OLD, "serve", "--dir", tmp_path / "data", "--listen", address, "--join", address,
+                           "--http", "off", "--credentials", tmp_path / "server"],
+                          stderr=subprocess.PIPE, text=True) as server:
+        try:
+            assert any("Serving" in line for line in server.stderr)
+            Link(address, tls_context(tmp_path / "read-only"))
+            with pytest.raises(HungUp):
+                Link(address, tls_context(tmp_path / "team"))
+        finally:
+            server.kill()

@@ -1,6 +1,7 @@
 // What a certificate says of its holder. src/net/permissions.cc says what each role may send.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -14,10 +15,14 @@ enum class Role { kReadOnly, kReadWrite, kOperator, kServer };
 std::string_view name_of(Role role);
 std::optional<Role> parse_role(std::string_view name);
 
+class Prefixes;
+
 struct Principal {
   Role role = Role::kReadOnly;
   // Any number of processes may share a name.
   std::string name;
+  // Null if the role is for all keys (base/prefixes.h).
+  std::shared_ptr<const Prefixes> prefixes;
 };
 
 }  // namespace roamtree

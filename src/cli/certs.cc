@@ -6,9 +6,11 @@
 #include <cstdlib>
 
 #include "base/keys.h"
+#include "base/prefixes.h"
 #include "cli/failure.h"
 #include "net/authority.h"
 #include "net/credentials.h"
+#include "roamtree/client.h"
 
 namespace roamtree::cli {
 namespace {
@@ -25,7 +27,51 @@ bool is_made_of(std::string_view text, std::string_view besides_letters_and_digi
   });
 }
 
+std::vector<std::string> unescaped(std::vector<std::string> prefixes) {
+  for (std::string& prefix : prefixes) {
+    std::optional<std::string> bytes = unescape(prefix);
+    if (!bytes) throw bad_input("A backslash in a prefix must begin \\xNN; write one as \\x5c.");
+    prefix = std::move(*bytes);
+  }
+  return prefixes;
+}
+
+// Null if the request names none.
+std::shared_ptr<const Prefixes> prefixes_in(const CertsRequest& request) {
+  if (request.read.empty() && request.write.empty()) return nullptr;
+  if (request.role != Role::kReadWrite &&
+      (request.role != Role::kReadOnly || !request.write.empty())) {
+    throw bad_input(
+        "--write needs --role read-write, and --read needs that or read-only; give one.");
+  }
+  if (request.name.empty() || parse_role(request.name)) {
+    throw bad_input("Credentials with prefixes need a name of their own; give a --name.");
+  }
+  if (!request.hosts.empty()) {
+    throw bad_input(
+        "Redis clients and browsers refuse a certificate with prefixes; make another for --host.");
+  }
+  std::optional<Prefixes> prefixes =
+      Prefixes::parse(Prefixes::text_of(unescaped(request.read), unescaped(request.write)));
+  if (!prefixes) {
+    throw bad_input("A prefix has 1 to {} bytes, and all together about {}; give others.",
+                    kMaxKeyBytes, Prefixes::kMostTextBytes);
+  }
+  return std::make_shared<Prefixes>(std::move(*prefixes));
+}
+
+// A renewal that forgot the prefixes would give their holder every key.
+void check_renewal(const fs::path& folder, const Principal& principal) {
+  const std::shared_ptr<const Prefixes> former = net::prefixes_in_folder(folder);
+  if (!former || principal.prefixes) return;
+  throw bad_input(
+      "The credentials in {} have prefixes ({}); give --read or --write again, or delete that "
+      "folder to allow all keys.",
+      folder.string(), former->text());
+}
+
 void check(const CertsRequest& request) {
+  prefixes_in(request);
   const std::string& name = request.name;
   if (!request.role && (!name.empty() || !request.hosts.empty())) {
     throw bad_input("--name and --host are for one certificate; give its --role too.");
@@ -45,7 +91,7 @@ void check(const CertsRequest& request) {
 }
 
 std::string issue(const CertsRequest& request, Role role) {
-  net::CertificateRequest certificate{.principal = {role, request.name},
+  net::CertificateRequest certificate{.principal = {role, request.name, prefixes_in(request)},
                                       .hosts = request.hosts,
                                       .life = std::chrono::days(request.days)};
   if (request.name.empty()) certificate.principal.name = name_of(role);
@@ -54,9 +100,11 @@ std::string issue(const CertsRequest& request, Role role) {
     certificate.hosts.insert(certificate.hosts.end(), {"localhost", "127.0.0.1", "::1"});
   }
   const fs::path folder = request.directory / certificate.principal.name;
+  check_renewal(folder, certificate.principal);
   net::issue_credentials(request.directory / kAuthorityFolder, certificate, folder);
-  return fmt::format("{}: {} credentials for {} days.\n", folder.string(), name_of(role),
-                     request.days);
+  const std::shared_ptr<const Prefixes>& prefixes = certificate.principal.prefixes;
+  return fmt::format("{}: {} credentials for {} days{}.\n", folder.string(), name_of(role),
+                     request.days, prefixes ? " (" + prefixes->text() + ")" : "");
 }
 
 std::string write_folders(const CertsRequest& request) {

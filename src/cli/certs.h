@@ -20,6 +20,10 @@ struct CertsRequest {
   // The holder's name. If empty, the role's name is used.
   std::string name;
   std::vector<std::string> hosts;
+  // The prefixes that the holder may read, and those that it may also write. If there are none, the
+  // role is for all keys.
+  std::vector<std::string> read;
+  std::vector<std::string> write;
   int days = 365;
 };
 

@@ -12,6 +12,7 @@
 #include <iostream>
 
 #include "cli/failure.h"
+#include "cli/own_prefixes.h"
 #include "cli/row_text.h"
 #include "cli/terminal.h"
 #include "client/call.h"
@@ -240,12 +241,16 @@ Stored CheckedFile::store(Client& client) {
 }
 
 void load(Client& client, const std::string& path) {
+  const std::shared_ptr<const Prefixes> prefixes = prefixes_of(client);
   std::shared_ptr<RowReader> first_reading;
   CheckedFile file(path, [&](std::istream& input, const std::string& name, std::ostream* copy) {
     const auto reader = std::make_shared<RowReader>(input, name);
     if (first_reading == nullptr) first_reading = reader;
-    return [reader, copy] {
+    return [reader, copy, prefixes] {
       std::optional<Row> row = reader->next();
+      if (row && prefixes && !contains_key(prefixes->writable(), row->key)) {
+        throw bad_input("{}", prefixes->explain_refusal("write '" + escape(row->key) + "'"));
+      }
       if (row && copy != nullptr) *copy << format_row_with_expiry(*row);
       return row;
     };

@@ -10,6 +10,7 @@
 #include "cli/checked_backup.h"
 #include "cli/eraser.h"
 #include "cli/failure.h"
+#include "cli/own_prefixes.h"
 #include "cli/standby.h"
 #include "cli/stop_request.h"
 #include "cli/terminal.h"
@@ -293,6 +294,10 @@ void check_backup(const RestoreRequest& request) {
 }
 
 void restore(Client& client, const RestoreRequest& request) {
+  if (prefixes_of(client)) {
+    throw bad_input(
+        "A restore bars the request IDs of other keys too; use credentials without prefixes.");
+  }
   if (request.dry_run) {
     if (const Result ping = client.ping(); ping.outcome == Outcome::kRefused) {
       check_backup(request);

@@ -268,6 +268,11 @@ void add_certs(CLI::App& app) {
   command.add_option("--host", request->hosts, "How a gateway or a status page is addressed")
       ->type_name("HOST,...")
       ->delimiter(',');
+  command
+      .add_option("--read", request->read, "Limit it to keys with prefixes; it may read this one")
+      ->type_name("PREFIX");
+  command.add_option("--write", request->write, "The same; it may read and write this one")
+      ->type_name("PREFIX");
   add_parsed(command, "--days", "N", request->days, between(1, 3650), "Its life (default: 365)");
   command.callback([request] { print(make_certificates(*request)); });
 }

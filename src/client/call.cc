@@ -233,6 +233,13 @@ class LoadCall final : public BulkWriteCall {
     return "";
   }
 
+  std::string_view find_key_outside(const KeyRanges& allowed) const override {
+    for (const Row& row : rows_) {
+      if (!contains_key(allowed, row.key)) return row.key;
+    }
+    return {};
+  }
+
   bool is_empty() const override { return rows_.empty(); }
 
   void drop_ended_rows(WallTime now, bool can_homes_skip) override {

@@ -10,6 +10,7 @@
 
 #include "base/clock.h"
 #include "base/features.h"
+#include "base/key_ranges.h"
 #include "net/transport.h"
 #include "proto/walk.pb.h"
 #include "roamtree/client.h"
@@ -38,6 +39,9 @@ class Call {
 
   // A sentence on what is wrong with the arguments, or "".
   virtual std::string input_error() const = 0;
+  // For a call that could take effect in part before a server saw the rest of its keys: one of
+  // those that is not among `allowed`, or "".
+  virtual std::string_view find_key_outside(const KeyRanges& /*allowed*/) const { return {}; }
   // True if there is nothing to ask at all.
   virtual bool is_empty() const { return false; }
   // In a cluster below its operation's feature level, a call asks nothing and is refused. If this

@@ -93,6 +93,8 @@ struct EngineSettings {
   // Whether the credentials allow writes. A server would only close the connection, so the engine
   // refuses such a write itself.
   bool may_write = true;
+  // Those of its certificate, or null. Servers enforce them; only a load is also checked here.
+  std::shared_ptr<const Prefixes> prefixes;
   // If not empty, every call ends in kBadInput with this sentence.
   std::string input_error;
   // If not zero, no other cluster will do.

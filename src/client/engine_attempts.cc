@@ -3,6 +3,7 @@
 
 #include <xxhash.h>
 #include <algorithm>
+#include "base/prefixes.h"
 #include "base/probes.h"
 #include "walk/distance.h"
 #include "walk/operation.h"
@@ -69,6 +70,12 @@ void Engine::launch(PendingCall& pending) {
     return finish(pending, Outcome::kBadInput, settings_.input_error);
   if (std::string input_error = pending.call->input_error(); !input_error.empty()) {
     return finish(pending, Outcome::kBadInput, std::move(input_error));
+  }
+  if (const Prefixes* prefixes = settings_.prefixes.get()) {
+    if (const auto key = pending.call->find_key_outside(prefixes->writable()); !key.empty()) {
+      return finish(pending, Outcome::kBadInput,
+                    prefixes->explain_refusal("write '" + escape(key) + "'"));
+    }
   }
   if (directory_.known()) {
     pending.call->drop_ended_rows(discovery_.cluster_time(),

@@ -3,6 +3,8 @@
 
 #include <algorithm>
 
+#include "base/prefixes.h"
+
 namespace roamtree::client {
 namespace {
 
@@ -60,6 +62,11 @@ void Engine::deliver(pb::Reply& reply) {
     case pb::Reply::DONE:
       return answered(*pending, reply);
     case pb::Reply::MALFORMED:
+      // The value says what the credentials may not do (server/prefix_check.h).
+      if (settings_.prefixes && reply.has_value()) {
+        return finish(*pending, Outcome::kBadInput,
+                      settings_.prefixes->explain_refusal(reply.value()));
+      }
       return finish(*pending, Outcome::kBadInput,
                     "The server could not read the request; use a client of its version.");
     case pb::Reply::ID_REUSED:

@@ -68,6 +68,13 @@ bool Setup::load_credentials() {
   }
   loop.links.tls = std::get<0>(loaded);
   engine.may_write = loop.links.tls->role() >= Role::kReadWrite;
+  engine.prefixes = loop.links.tls->prefixes();
+  // A leaf may hold the rows of other prefixes, so no server would send one.
+  if (engine.prefixes) {
+    engine.walker.copies_leaves = false;
+    Policy& policy = engine.options.policy;
+    if (policy != Policy::kShip && policy != Policy::kRoute) policy = Policy::kAdaptive;
+  }
   return true;
 }
 

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/check.h"
+#include "base/prefixes.h"
 #include "gateway/resp.h"
 
 namespace roamtree::gateway {
@@ -32,6 +33,7 @@ std::string reply_to(const Job& job, std::span<const Result> results) {
     return reply::error("PARTIAL Only some of the keys were removed. " + failed->message);
   }
   if (bad == nullptr) return reply::error("REFUSED " + failed->message);
+  if (Prefixes::is_refusal(bad->message)) return reply::error("NOPERM " + bad->message);
   // Redis has no request IDs, and would have run any other command that gets this far.
   const bool has_id = job.calls.front().write.request_id.has_value();
   return reply::error((has_id ? "ERR " : "UNSUPPORTED ") + bad->message);

@@ -63,6 +63,11 @@ bool read_stream(const group::ChangeLog& log, group::Cursor from, const KeyRange
     if (!change || !change->touches(range)) return true;
     if (change->kind == walk::Change::Kind::kRetime && !request.with_retimes()) return true;
     if (!request.with_previous()) change->previous.reset();
+    // The reader may have no right to the keys at which a wider range began and ended.
+    if (change->kind == walk::Change::Kind::kEraseRange) {
+      change->row.key = std::max<std::string_view>(change->row.key, range.low);
+      change->high = lower_high(change->high, range.high);
+    }
     walk::append_change(list, *change);
     parts.counters.streamed_changes++;
     return true;

@@ -6,6 +6,8 @@
 #include <array>
 #include <cstring>
 
+#include "base/prefixes.h"
+
 namespace roamtree::net {
 
 void Aliases::apply(const Principal& principal, pb::Packet& packet) {
@@ -20,8 +22,9 @@ void Aliases::apply(const Principal& principal, pb::Continuation& continuation) 
 
 uint64_t Aliases::Latest::alias_of(const Principal& principal, uint64_t claimed) {
   if (alias != 0 && claim == claimed) return alias;
-  const std::string text =
-      fmt::format("{} {} {}", claimed, name_of(principal.role), principal.name);
+  std::string text = fmt::format("{} {} {}", claimed, name_of(principal.role), principal.name);
+  // Holders of one name may have different prefixes, and must not get each other's replies.
+  if (principal.prefixes) text += '\0' + principal.prefixes->text();
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
   SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
   std::memcpy(&alias, digest.data(), sizeof(alias));

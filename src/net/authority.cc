@@ -12,6 +12,7 @@
 
 #include "net/address.h"
 #include "net/credentials.h"
+#include "net/prefix_extension.h"
 
 namespace roamtree::net {
 namespace {
@@ -152,10 +153,18 @@ void issue_credentials(const fs::path& authority, const CertificateRequest& requ
   if (!request.hosts.empty()) {
     extend(*certificate, *issuer, NID_subject_alt_name, alternative_names(request.hosts));
   }
+  if (request.principal.prefixes) {
+    require(add_prefixes(*certificate, *request.principal.prefixes), "add the prefixes");
+  }
   sign(*certificate, *issuer, *issuers_key);
   save(folder / kKeyFile, *key);
   save(folder / kCertificateFile, *certificate);
   save(folder / kAuthorityFile, *issuer);
+}
+
+std::shared_ptr<const Prefixes> prefixes_in_folder(const fs::path& folder) {
+  if (!fs::exists(folder / kCertificateFile)) return nullptr;
+  return prefixes_of(*read<Certificate>(folder / kCertificateFile, PEM_read_bio_X509));
 }
 
 }  // namespace roamtree::net

@@ -26,5 +26,7 @@ void create_authority(const std::filesystem::path& authority);
 // Writes a folder of credentials, or replaces the files in one.
 void issue_credentials(const std::filesystem::path& authority, const CertificateRequest& request,
                        const std::filesystem::path& folder);
+// Those of the certificate in a folder, valid or not. Null if there is none, or it has none.
+std::shared_ptr<const Prefixes> prefixes_in_folder(const std::filesystem::path& folder);
 
 }  // namespace roamtree::net

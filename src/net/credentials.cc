@@ -11,6 +11,7 @@
 
 #include "net/certificate_screen.h"
 #include "net/certificate_time.h"
+#include "net/prefix_extension.h"
 #include "net/system_clock.h"
 
 namespace roamtree::net {
@@ -31,6 +32,10 @@ void allow_for_a_jump(X509_STORE_CTX* check) {
 }
 
 int verify_peer(X509_STORE_CTX* check, void* /*argument*/) {
+  if (has_bad_prefixes(*X509_STORE_CTX_get0_cert(check))) {
+    X509_STORE_CTX_set_error(check, X509_V_ERR_INVALID_EXTENSION);
+    return 0;
+  }
   allow_for_a_jump(check);
   return X509_verify_cert(check) == 1 ? 1 : 0;
 }
@@ -42,6 +47,7 @@ ChainCheck check_chain(SSL_CTX& context) {
   ChainCheck check(X509_STORE_CTX_new(), X509_STORE_CTX_free);
   X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(&context),
                       SSL_CTX_get0_certificate(&context), chain);
+  X509_STORE_CTX_set_verify_cb(check.get(), forgive_prefixes);
   // A clock by which no certificate has yet been good must not become the former course.
   if (CertificateTime::of_process().has_course()) allow_for_a_jump(check.get());
   if (X509_verify_cert(check.get()) != 1 && X509_STORE_CTX_get_error(check.get()) == X509_V_OK) {
@@ -59,7 +65,11 @@ bool is_cheap_to_decode(const X509* certificate) {
 // A bad certificate that is caught here can be explained. At the other end of a link it would be
 // only a failed handshake.
 std::optional<std::string> check_own_certificate(SSL_CTX& context) {
-  if (!role_of(*SSL_CTX_get0_certificate(&context))) return "it names no role";
+  const X509& own = *SSL_CTX_get0_certificate(&context);
+  if (has_bad_prefixes(own)) return "its prefixes cannot be read, or are not marked critical";
+  if (!role_of(own)) {
+    return prefixes_of(own) ? "it names no role that can have prefixes" : "it names no role";
+  }
   STACK_OF(X509)* chain = nullptr;
   SSL_CTX_get0_chain_certs(&context, &chain);
   if (sk_X509_num(chain) >= static_cast<int>(kMostCertificates)) {
@@ -84,8 +94,10 @@ std::optional<Role> role_of(const X509& certificate) {
     return std::nullopt;
   }
   const ASN1_STRING* name = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, unit));
-  return parse_role({reinterpret_cast<const char*>(ASN1_STRING_get0_data(name)),
-                     static_cast<size_t>(ASN1_STRING_length(name))});
+  const std::optional<Role> role =
+      parse_role({reinterpret_cast<const char*>(ASN1_STRING_get0_data(name)),
+                  static_cast<size_t>(ASN1_STRING_length(name))});
+  return role > Role::kReadWrite && prefixes_of(certificate) ? std::nullopt : role;
 }
 
 std::optional<std::string> load_credentials(SSL_CTX& context, const std::filesystem::path& folder) {

@@ -22,7 +22,8 @@ inline constexpr const char* kKeyFile = "key.pem";
 // The environment variable that names the folder, for programs that were given no flag for it.
 inline constexpr const char* kCredentialsVariable = "ROAMTREE_CREDENTIALS";
 
-// A certificate's role is the one organisational unit of its subject.
+// A certificate's role is the one organisational unit of its subject. One with prefixes has none,
+// unless that is read-only or read-write.
 std::optional<Role> role_of(const X509& certificate);
 
 // Makes `context` show the folder's certificate, and trust its authorities and no others. Whether

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/keys.h"
 #include "flow/batching.h"
 #include "net/lineage.h"
 #include "net/permissions.h"
@@ -173,8 +174,8 @@ bool PacketOpener::is_permitted(LinkId from, const Principal& principal, std::st
   const std::optional<std::string> forbidden = find_forbidden(principal.role, bytes);
   if (!forbidden) return true;
   if (may_warn()) {
-    spdlog::warn("Closed a connection from {}, which sent {}; the role {} may not.", principal.name,
-                 *forbidden, name_of(principal.role));
+    spdlog::warn("Closed a connection from {}, which sent {}; the role {} may not.",
+                 escape(principal.name), *forbidden, name_of(principal.role));
   }
   network_.close(from);
   link_closed(from);

@@ -15,6 +15,7 @@
 #include "net/certificate_screen.h"
 #include "net/credentials.h"
 #include "net/fork_gate.h"
+#include "net/prefix_extension.h"
 
 namespace roamtree::net {
 namespace {
@@ -59,7 +60,8 @@ void free_unless_exiting(Object* object) {
 
 // Called for each certificate of a chain, the holder's last.
 int check_role(int is_trusted, X509_STORE_CTX* chain) {
-  if (is_trusted == 0 || X509_STORE_CTX_get_error_depth(chain) > 0) return is_trusted;
+  if (is_trusted == 0) return forgive_prefixes(is_trusted, chain);
+  if (X509_STORE_CTX_get_error_depth(chain) > 0) return is_trusted;
   const auto* ssl =
       static_cast<SSL*>(X509_STORE_CTX_get_ex_data(chain, SSL_get_ex_data_X509_STORE_CTX_idx()));
   const std::optional<Role> role = role_of(*X509_STORE_CTX_get_current_cert(chain));
@@ -74,7 +76,7 @@ std::optional<Principal> principal_of(const X509* certificate) {
   std::array<char, 256> name{};
   X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(),
                             name.size());
-  return Principal{*role, as_utf8(name.data())};
+  return Principal{*role, as_utf8(name.data()), prefixes_of(*certificate)};
 }
 
 // Servers dial each other, so theirs must be a client's certificate too.
@@ -136,6 +138,7 @@ std::variant<std::shared_ptr<const TlsContext>, std::string> TlsContext::load(
   }
   if (auto problem = load_credentials(*loaded->context_, credentials)) return *problem;
   loaded->role_ = role_of(*SSL_CTX_get0_certificate(loaded->context_.get())).value();
+  loaded->prefixes_ = prefixes_of(*SSL_CTX_get0_certificate(loaded->context_.get()));
   loaded->ends_at_ = end_of_credentials(*loaded->context_);
   if (needed == Role::kServer && loaded->role_ == needed &&
       !may_dial_and_listen(*loaded->context_)) {

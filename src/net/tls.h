@@ -37,6 +37,8 @@ class TlsContext {
       const std::filesystem::path& credentials, Role needed = Role::kReadOnly);
 
   Role role() const { return role_; }
+  // Null if the role is for all keys.
+  const std::shared_ptr<const Prefixes>& prefixes() const { return prefixes_; }
   // When the credentials stop being valid. Renewing their files does not change it.
   WallTime ends_at() const { return ends_at_; }
 
@@ -46,6 +48,7 @@ class TlsContext {
 
   std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)> context_;
   Role role_ = Role::kReadOnly;
+  std::shared_ptr<const Prefixes> prefixes_;
   WallTime ends_at_{};
 };
 

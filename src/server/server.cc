@@ -6,6 +6,7 @@
 #include "base/probes.h"
 #include "home/maintenance.h"
 #include "home/stream_memory.h"
+#include "server/prefix_check.h"
 #include "store/bytes.h"
 #include "walk/continuation.h"
 #include "walk/operation.h"
@@ -92,6 +93,9 @@ void Server::receive(LinkId from, std::string_view bytes) {
   if (packet == nullptr) return;
   const PeerId sender{packet->sender()};
   directory_.heard_from(sender);
+  const Principal* holder = network_.principal_of(from);
+  const Prefixes* prefixes = holder != nullptr ? holder->prefixes.get() : nullptr;
+  if (prefixes != nullptr) drop_forbidden_control(from, *packet);
   if (!packet->control().empty()) receive_control(from, *packet);
   // The other messages are taken only from a sender that names this server's cluster.
   if (packet->cluster() == 0 || packet->cluster() != transport_.cluster()) return;
@@ -123,7 +127,7 @@ void Server::receive(LinkId from, std::string_view bytes) {
     if (continuation.owner() != 0) {
       continuation.set_priority(demand_.add(continuation.owner(), rows_asked_by(continuation)));
     }
-    admit(sender, continuation, backlogged);
+    admit({from, sender, prefixes}, continuation, backlogged);
     operations++;
   });
   control_plane_.callers().note_operations(from, sender, operations);
@@ -138,6 +142,26 @@ void Server::take_witnessed_replies() {
   });
 }
 
+void Server::drop_forbidden_control(LinkId from, pb::Packet& packet) {
+  for (const pb::ControlMessage& message : packet.control()) {
+    if (const std::optional<std::string> deed = find_forbidden_with_prefixes(message)) {
+      access_log_.note_refusal(network_.owner_of(from), *deed);
+      return packet.clear_control();
+    }
+  }
+}
+
+bool Server::refuse_if_forbidden(const Source& source, const pb::Continuation& continuation) {
+  const std::optional<std::string> deed = find_forbidden(*source.prefixes, continuation);
+  if (!deed) return false;
+  access_log_.note_refusal(network_.owner_of(source.link), *deed);
+  pb::Reply& reply = transport_.reply_to(source.peer, flow::Urgency::kBatched);
+  reply.set_call(continuation.call());
+  reply.set_status(pb::Reply::MALFORMED);
+  reply.set_value(*deed);
+  return true;
+}
+
 void Server::receive_control(LinkId from, const pb::Packet& packet) {
   const PeerId sender{packet.sender()};
   control_admission_.admit(from, packet.control_size(), [&](int index) {
@@ -145,14 +169,15 @@ void Server::receive_control(LinkId from, const pb::Packet& packet) {
     if (message.has_directory_query() && directory_.known()) {
       control_plane_.callers().note_query(from, sender, message.directory_query());
     }
+    access_log_.note_command(network_.owner_of(from), message);
     control_plane_.receive(sender, message);
     transport_.encode_control(sender);
   });
 }
 
-void Server::admit(PeerId sender, pb::Continuation& continuation, bool backlogged) {
+void Server::admit(const Source& source, pb::Continuation& continuation, bool backlogged) {
   walk::Walker& walker = homes_.walker();
-  continuation.add_path(raw(sender));
+  continuation.add_path(raw(source.peer));
   // Admission comes first, because even to check a load takes long.
   const bool is_costly = walk::is_load(continuation);
   // It ends work that has been admitted already, and that others may be waiting for.
@@ -165,6 +190,7 @@ void Server::admit(PeerId sender, pb::Continuation& continuation, bool backlogge
     return walker.refuse(continuation, pb::Reply::OVERLOADED);
   }
   if (!walk::is_well_formed(continuation)) return walker.refuse(continuation, pb::Reply::MALFORMED);
+  if (source.prefixes != nullptr && refuse_if_forbidden(source, continuation)) return;
   if (!is_counted_on_arrival(continuation)) return walker.arrive(continuation);
   const flow::Timing timing(transport_.meter(), walk::changes_state(continuation)
                                                     ? flow::Work::kWrite
@@ -196,6 +222,7 @@ Instant Server::run_due_work() {
   operation_admission_.end_turn();
   control_admission_.end_turn();
   demand_.decay(working.began());
+  access_log_.turn(working.began());
   if (noted_cluster_ != transport_.cluster()) save_clock_note();
   replicas_.pace_syncs(directory_.gap());
   replicas_.apply();

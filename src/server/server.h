@@ -17,6 +17,7 @@
 #include "net/admission.h"
 #include "net/transport.h"
 #include "replica/host.h"
+#include "server/access_log.h"
 #include "store/disk.h"
 #include "walk/walker.h"
 
@@ -77,10 +78,21 @@ class Server final : public Process {
   const routing::Directory& directory() const { return directory_; }
 
  private:
+  // Where a packet came from.
+  struct Source {
+    LinkId link;
+    PeerId peer;
+    // Null unless its certificate is limited to some.
+    const Prefixes* prefixes;
+  };
+
   Instant run_due_work();
   void take_witnessed_replies();
   void receive_control(LinkId from, const pb::Packet& packet);
-  void admit(PeerId sender, pb::Continuation& continuation, bool backlogged);
+  // These two are for a sender that is limited to prefixes.
+  void drop_forbidden_control(LinkId from, pb::Packet& packet);
+  bool refuse_if_forbidden(const Source& source, const pb::Continuation& continuation);
+  void admit(const Source& source, pb::Continuation& continuation, bool backlogged);
   std::string owner_of_clock_note() const;
   void save_clock_note();
   void describe_self(const pb::StatusQuery& query, pb::ServerStatus& status);
@@ -100,6 +112,7 @@ class Server final : public Process {
   net::RecentDemand demand_;
   net::PriorityAdmission operation_admission_;
   net::ControlAdmission control_admission_;
+  AccessLog access_log_;
 };
 
 }  // namespace roamtree::server

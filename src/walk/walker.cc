@@ -114,6 +114,7 @@ Choice Walker::choose_for_leaf(pb::Continuation& continuation) {
   if (changes_state(continuation)) return {Move::kShip, "a write has to reach the home anyway"};
   if (!is_read(continuation)) return {Move::kShip, "only the home can do this"};
   if (policy == Policy::kRoute || policy == Policy::kShip) return choose(policy, {});
+  if (!settings_.copies_leaves) return {Move::kShip, "credentials with prefixes copy no leaf"};
   if (caller_ != nullptr && caller_->is_retry(continuation.call())) {
     return {Move::kShip, "an earlier attempt failed, perhaps for want of a check"};
   }

@@ -52,6 +52,8 @@
 namespace roamtree::walk {
 
 struct WalkerSettings {
+  // False for a client whose certificate is limited to prefixes (server/prefix_check.h).
+  bool copies_leaves = true;
   // The memory for copies. Three quarters of it are for mirrors, and the rest for hints.
   size_t cache_bytes = 32 << 20;
   // A route takes about 130 bytes.
