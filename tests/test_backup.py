@@ -4,6 +4,7 @@ import subprocess
 import time
 
 import pytest
+from expiry_times import assert_same_rows, most_drift_s
 from harness import (BAD_INPUT, NO, TIMEOUT_S, REFUSED, ROAMTREE, UNKNOWN, assert_one_sentence,
                      lines, request_id, roamtree, wait_until)
 from load import CALLERS_KEYS, bench, under_load
@@ -17,8 +18,8 @@ def test_a_backup_moves_rows_and_expiry_times_to_another_cluster(new_cluster, tm
     rows = [(b"row %05d" % n, bytes([n % 256]) * (n % 200)) for n in range(10_000)]
     rows.append((b"\xff" * 1024, bytes(16384)))
     old("load", "-", stdin=lines(rows))
+    began = time.monotonic()
     old("put", "long", "v", "--ttl", HOUR_S)
-    ends_by = time.time() + HOUR_S
     old("put", "short", "v", "--ttl", 2)
     assert "as of" in old("backup", tmp_path / "backup").stderr
     assert [file.name for file in tmp_path.iterdir()] == ["backup"]
@@ -28,10 +29,19 @@ def test_a_backup_moves_rows_and_expiry_times_to_another_cluster(new_cluster, tm
     new("put", "other", "erased")
     new("restore", tmp_path / "backup", "--replace")
     new("get", "short", expect=NO)
-    assert new("dump").stdout == old("dump").stdout
+    # Both clusters are spreading these rows over their groups, so the hold may move in either.
+    assert_same_rows(new("dump").stdout, old("dump").stdout, began)
     assert new("ttl", "row 00000").stdout == "never\n"
-    most_left = ends_by - time.time()
-    assert most_left - TIMEOUT_S < float(new("ttl", "long").stdout) < most_left + 0.01
+    assert abs(float(new("ttl", "long").stdout) - HOUR_S) < most_drift_s(began)
+
+
+def test_a_restored_hold_that_does_not_move_keeps_its_expiry_time_exactly(new_cluster, tmp_path):
+    old, new = new_cluster(), new_cluster()
+    old("put", "long", "v", "--ttl", HOUR_S)
+    old("backup", tmp_path / "backup")
+    new("restore", tmp_path / "backup")
+    dump = old("dump").stdout
+    assert dump.startswith("long\tv\texpires=") and new("dump").stdout == dump
 
 
 def test_a_retry_does_not_run_again_in_a_restored_cluster(new_cluster, tmp_path):

@@ -8,6 +8,7 @@ import subprocess
 import time
 
 import pytest
+from expiry_times import assert_same_rows
 from harness import (BAD_INPUT, BENCH, CHECK, DONE, NO, PATIENTLY, ROAMTREE, TIMEOUT_S, UNKNOWN,
                      assert_one_sentence, lines, process_state, roamtree, wait_until)
 
@@ -103,6 +104,7 @@ def test_an_empty_flag_does_not_swallow_the_next(cluster, key):
 
 
 def test_a_hold_that_is_dumped_and_loaded_is_still_a_hold(cluster, key, tmp_path):
+    began = time.monotonic()
     cluster("put", key + "held", "v", "--ttl", HOUR_S)
     cluster("put", key + "sold", "expires=1")
     dump = lambda: cluster("dump", "--from", key, "--to", key + "~").stdout
@@ -113,7 +115,7 @@ def test_a_hold_that_is_dumped_and_loaded_is_still_a_hold(cluster, key, tmp_path
         cluster("load", source, stdin=dumped)
         assert cluster("ttl", key + "held").stdout != "never\n"
         assert cluster("ttl", key + "sold").stdout == "never\n"
-        assert dump() == dumped
+        assert_same_rows(dump(), dumped, began)
     for when in ("", "soon", "-5", "0", "1\t2", "9" * 20):
         assert_one_sentence(cluster("load", "-", stdin=f"{key}\tv\texpires={when}\n", expect=BAD_INPUT),
                             "expiry time")
