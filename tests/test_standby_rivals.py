@@ -3,7 +3,7 @@
 import signal
 
 import pytest
-from harness import BAD_INPUT, NO, PATIENTLY, TIMEOUT_S, assert_one_sentence, lines, wait_until
+from harness import BAD_INPUT, DONE, NO, PATIENTLY, TIMEOUT_S, assert_one_sentence, lines, wait_until
 from instants import following
 
 ROWS = 200_000
@@ -40,6 +40,54 @@ def test_a_feeder_that_wakes_after_its_successor_changes_nothing(new_cluster, tm
         feeder.process.send_signal(signal.SIGCONT)
         assert feeder.process.wait(TIMEOUT_S) == BAD_INPUT and "Another restore" in feeder.output.read_text()
     assert standby("scan", "--from", LAST_KEY).stdout == f"{LAST_KEY}\tsold\nseat\tsold\n"
+
+
+def rescue(cluster):
+    cluster.kill(1, 2)
+    command = ("rescue", "--lost", cluster.addresses.split(",", 1)[1], "--accept-data-loss", *PATIENTLY)
+    wait_until(lambda: cluster(*command, expect=None).returncode == DONE)
+
+
+def test_a_feeder_that_is_started_again_does_not_undo_a_takeover(new_cluster, tmp_path):
+    main, standby = new_cluster(), new_cluster()
+    main("put", "seat", "free", *PATIENTLY)
+    standby("put", "old", "row", *PATIENTLY)
+    with following("backup", tmp_path, main) as follower:
+        wait_until(follower.instants)
+
+    def feed(*flags):
+        with following("restore", tmp_path, standby, *flags) as feeder:
+            wait_until(lambda: "holds the instant" in feeder.output.read_text() or feeder.process.poll() is not None)
+            return feeder.process.poll()
+
+    assert feed("--replace") is None and feed("--replace") is None
+    standby("restore", tmp_path, *PATIENTLY)
+    for change, rows in (["put", "seat", "sold"], "seat\tsold\n"), (["delete", "seat"], ""):
+        standby(*change, *PATIENTLY)
+        assert feed("--replace") == feed() == BAD_INPUT
+        assert standby("dump", *PATIENTLY).stdout == rows
+    standby("restore", tmp_path, "--replace", "--new-standby", "--follow", expect=BAD_INPUT)
+    standby("restore", tmp_path, "--replace", "--new-standby", *PATIENTLY)
+    assert feed() is None and standby("dump", *PATIENTLY).stdout == "seat\tfree\n"
+
+
+def test_a_standby_stops_before_a_rescue_of_the_first_cluster(new_cluster, tmp_path):
+    main, standby = new_cluster(), new_cluster()
+    main("put", "seat", "sold", *PATIENTLY)
+    with following("backup", tmp_path, main) as follower, following("restore", tmp_path, standby) as feeder:
+        feeder.catch_up()
+        rescue(main)
+        main("put", "seat", "free", *PATIENTLY)
+        follower.catch_up()
+        assert feeder.process.wait(TIMEOUT_S) == BAD_INPUT
+        assert "rescued" in feeder.output.read_text() and "rescued" in follower.output.read_text()
+    assert "rescued" in standby("restore", tmp_path, "--follow", "--replace", *PATIENTLY, expect=BAD_INPUT).stderr
+    assert "left out" in standby("restore", tmp_path, *PATIENTLY).stdout
+    assert standby("get", "seat", *PATIENTLY).stdout == "sold\n"
+    standby("restore", tmp_path, "--replace", "--new-standby", *PATIENTLY)
+    with following("backup", tmp_path, main), following("restore", tmp_path, standby) as feeder:
+        feeder.catch_up()
+    assert standby("get", "seat", *PATIENTLY).stdout == "free\n"
 
 
 def test_no_restore_stops_short_at_a_missing_file(new_cluster, tmp_path):

@@ -116,6 +116,8 @@ void Capture::reach_instant() {
   store_changes(attempt->mark.number);
   pb::BackupInstant instant;
   instant.set_time_ms(attempt->mark.time_ms);
+  instant.set_mark(attempt->mark.number);
+  instant.set_era(raw(engine_.era()));
   attempt->used_dates.save(*instant.mutable_used_dates());
   std::vector<pb::Patch> later;
   if (period_) {

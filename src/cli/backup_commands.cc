@@ -58,10 +58,16 @@ void add_restore(CLI::App& app, ClusterFlags& cluster) {
   CLI::Option* dry_run =
       command.add_flag("--dry-run", request->dry_run,
                        "Check the files, and print what would change if a cluster is named");
+  CLI::Option* new_standby =
+      command
+          .add_flag("--new-standby", request->new_standby,
+                    "Make the cluster a standby again, even if it has taken over, and exit")
+          ->needs(replace)
+          ->excludes(at, dry_run);
   command
       .add_flag("--follow", request->follow,
                 "Keep a standby up to date from a folder. Run again without this to take over")
-      ->excludes(at, only_absent, dry_run);
+      ->excludes(at, only_absent, dry_run, new_standby);
 }
 
 }  // namespace

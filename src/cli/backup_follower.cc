@@ -144,6 +144,7 @@ class Follower {
     }
     const std::unique_ptr<CheckedBackup> last = folder.check(folder.latest());
     for (const std::string& file : folder.files_of(last->number())) count(fs::file_size(file));
+    last_ = last->instant();
     header_.set_series(found.series());
     header_.set_number(last->number() + 1);
     header_.set_since_ms(last->instant().time_ms());
@@ -152,8 +153,19 @@ class Follower {
     for (const pb::Patch& patch : last->later_patches()) file_->add(patch);
   }
 
-  void store(const pb::BackupInstant& instant) {
+  void store(pb::BackupInstant instant) {
+    // Marks are numbered anew if all the servers have been started from old disks.
+    const bool went_back =
+        last_.mark() != 0 && (instant.era() != last_.era() || instant.mark() <= last_.mark());
+    instant.set_rollbacks(last_.rollbacks() + (went_back ? 1 : 0));
     count(file_->finish(instant));
+    if (went_back) {
+      print_aside(
+          fmt::format("The cluster was rescued or went back after {}, and may have lost writes; a "
+                      "standby stops there.\n",
+                      format_time(last_.time_ms())));
+    }
+    last_ = instant;
     print(fmt::format("Stored the instant {}.\n", format_time(instant.time_ms())));
     flush_output();
     tidy(instant.time_ms());
@@ -189,6 +201,7 @@ class Follower {
   const std::optional<Duration> keep_;
   const net::Descriptor lock_;
   const fs::path path_;
+  pb::BackupInstant last_;
   // Those of the next instant.
   pb::BackupHeader header_;
   std::unique_ptr<InstantFile> file_;

@@ -174,12 +174,14 @@ class Restore {
   CheckedBackup& backup_;
 };
 
+bool is_for_standby(const RestoreRequest& request) { return request.follow || request.new_standby; }
+
 bool is_folder(const RestoreRequest& request) {
   return request.path != "-" && std::filesystem::is_directory(request.path);
 }
 
 std::unique_ptr<CheckedBackup> check_file(const RestoreRequest& request) {
-  if (request.follow) {
+  if (is_for_standby(request)) {
     throw bad_input("{} is not a folder; give one that `backup --follow` writes.", request.path);
   }
   auto backup = std::make_unique<CheckedBackup>(std::vector{request.path});
@@ -193,7 +195,7 @@ std::unique_ptr<CheckedBackup> check_file(const RestoreRequest& request) {
   return backup;
 }
 
-// With `follow`, returns the new standby's record.
+// Returns the record of the standby, if it begins one.
 pb::Standby restore_checked(Client& client, const RestoreRequest& request, CheckedBackup& backup) {
   Restore job(client, request, backup);
   if (!request.replace && !request.only_absent) job.require_no_keys();
@@ -204,12 +206,11 @@ pb::Standby restore_checked(Client& client, const RestoreRequest& request, Check
     job.print_changes();
     return {};
   }
-  const KeyRange range = backup.clip(request.range());
-  if (request.replace) end_standby_over(client, range);
+  if (request.replace && !request.follow) end_standby_over(client, backup.clip(request.range()));
   pb::Standby standby;
-  if (request.follow) standby = begin_standby(client, backup, range, request.replace);
+  if (is_for_standby(request)) standby = begin_standby(client, backup, request);
   job.run();
-  if (request.follow) note_first_restore(client, standby);
+  if (is_for_standby(request)) note_first_restore(client, standby);
   return standby;
 }
 
@@ -251,19 +252,24 @@ void wait_for_an_instant(const std::string& folder) {
 void restore_folder(Client& client, const RestoreRequest& request) {
   if (request.follow) wait_for_an_instant(request.path);
   const BackupFolder folder(request.path);
-  std::optional<pb::Standby> standby = find_standby(client, /*must_know=*/request.follow);
+  std::optional<pb::Standby> standby = find_standby(client, /*must_know=*/is_for_standby(request));
   const bool is_fed_from_it = standby && standby->series() == folder.header().series();
-  if (request.follow) {
-    require_another_cluster(client, folder.header());
-    catch_stop_requests();
-  }
-  if (is_fed_from_it && !request.replace && !request.only_absent && !request.at_ms) {
+  if (is_for_standby(request)) require_another_cluster(client, folder.header());
+  if (request.follow) catch_stop_requests();
+  if (is_fed_from_it &&
+      (request.follow || (!request.replace && !request.only_absent && !request.at_ms))) {
     return carry_on(client, request, standby.value_or(pb::Standby()));
   }
+  if (request.follow && standby) {
+    throw bad_input(
+        "The cluster is a standby of another folder; to discard what it holds, restore this one "
+        "once with --replace --new-standby.");
+  }
+  if (request.follow) require_no_takeover(client);
   auto backup = folder.check(choose_instant(client, request, folder));
   const KeyRange range = backup->clip(request.range());
   const bool is_over_standby = standby && range.overlaps({standby->low(), standby->high()});
-  if (is_over_standby ? !request.replace : standby && request.follow) {
+  if (is_over_standby ? !request.replace : standby && request.new_standby) {
     throw bad_input(
         "The cluster is a standby; take over first, by a restore of its folder with no flag, or "
         "give --replace for its keys.");
@@ -271,6 +277,7 @@ void restore_folder(Client& client, const RestoreRequest& request) {
   const pb::Standby begun = restore_checked(client, request, *backup);
   backup.reset();
   if (request.follow) feed_standby(client, request, begun);
+  if (request.new_standby) print("It is a standby now; keep it up to date with --follow.\n");
 }
 
 }  // namespace

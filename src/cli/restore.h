@@ -26,6 +26,9 @@ struct RestoreRequest : BackupRequest {
   bool only_absent = false;
   // It is off because it stores nothing. Turn it on to test a backup, or before using `replace`.
   bool dry_run = false;
+  // Makes the cluster a standby, even one that has been that before. It is off because it undoes a
+  // takeover. Turn it on once, by hand, to begin again (journal/a-standby-keeps-the-good-copy.md).
+  bool new_standby = false;
   // The latest instant up to this time is wanted.
   std::optional<uint64_t> at_ms;
 };

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <random>
 #include <thread>
+#include <utility>
 
 #include "admin/ownership_check.h"
+#include "base/fence.h"
 #include "base/serialize.h"
 #include "cli/backup_folder.h"
 #include "cli/change_loader.h"
@@ -18,6 +20,8 @@ namespace {
 
 // The pause before the folder is listed again is also at least as long as that took.
 constexpr Duration kLeastPause = 200ms;
+constexpr std::string_view kHowToBeginAgain =
+    "to discard what it holds and begin again, restore once with --replace --new-standby";
 
 std::optional<pb::Standby> ask_group_0(Client& client, const pb::StandbyChange& change,
                                        bool must_know) {
@@ -65,13 +69,55 @@ void use_fence(Client& client, uint64_t fence) {
   });
 }
 
-// Its low half is random, so that of two rivals only one finds its own in the record.
-uint64_t fence_above(uint64_t fence) { return ((fence | UINT32_MAX) + 1) | std::random_device()(); }
+uint64_t new_fence(Client& client, uint64_t above) {
+  Era era{};
+  RequestDates::on_engine(client, [&](client::Engine& engine, const Client::Callback& done) {
+    era = engine.era();
+    done({});
+  });
+  return fence_above(above, era, std::random_device()());
+}
+
+// Zero unless the cluster has ever been a standby.
+uint64_t highest_fence(Client& client) {
+  const pb::DateSet found = ask_for_dates(client);
+  return found.fences().empty() ? 0 : std::ranges::max(found.fences());
+}
+
+Failure has_taken_over() {
+  return bad_input(
+      "The cluster is a standby no longer, and what it already holds may be newer than the folder; "
+      "{}.",
+      kHowToBeginAgain);
+}
 
 // This also raises the fence of each group that it visits to the client's.
 void bar(Client& client, const pb::DateSet& dates) {
   const Result result = RequestDates::bar(client, serialize(dates));
   if (!result.ok()) throw Failure(result.outcome, result.message);
+}
+
+// Returns false if the record was from before a takeover, and has been dropped.
+bool claim_or_drop(Client& client, pb::Standby& standby) {
+  uint64_t checked_fence = 0;
+  while (true) {
+    if (std::exchange(checked_fence, standby.fence()) != standby.fence() &&
+        highest_fence(client) > standby.fence()) {
+      change_record(client, &standby, nullptr);
+      return false;
+    }
+    pb::Standby claimed = standby;
+    claimed.set_fence(new_fence(client, standby.fence()));
+    standby = try_change(client, &standby, &claimed);
+    if (standby.fence() == claimed.fence()) {
+      use_fence(client, claimed.fence());
+      return true;
+    }
+    if (standby.series() != claimed.series() || standby.low() != claimed.low() ||
+        standby.high() != claimed.high()) {
+      throw superseded();
+    }
+  }
 }
 
 class Feeder {
@@ -92,6 +138,12 @@ class Feeder {
         if (failure.exit_code == static_cast<int>(Outcome::kBadInput)) throw;
         print_aside(fmt::format("{} Still trying.\n", failure.what()));
       }
+      if (is_at_rollback(folder)) {
+        throw bad_input(
+            "The standby stays at {}, since the first cluster was then rescued or went back, and "
+            "may have lost writes; take over, or {}.",
+            format_time(record_.time_ms()), kHowToBeginAgain);
+      }
       std::this_thread::sleep_for(pause);
     }
     if (record_.next_number() != record_.number()) catch_up(BackupFolder(path_));
@@ -102,6 +154,10 @@ class Feeder {
     const BackupFolder folder(path_);
     bar_used_dates(require_no_gap(folder));
     if (!catch_up(folder)) report();
+    if (is_at_rollback(folder)) {
+      print(
+          "Later instants were left out, since the first cluster had been rescued or gone back.\n");
+    }
     change_record(client_, &record_, nullptr);
     print("It is a standby no longer, and may be written to.\n");
   }
@@ -115,10 +171,10 @@ class Feeder {
         format_time(changes ? changes->instant().time_ms() : record_.time_ms())));
   }
 
-  // Returns the folder's last instant.
+  // Returns the instant at which to take over.
   uint64_t require_no_gap(const BackupFolder& folder) const {
-    const uint64_t last = last_before_gap(folder);
-    if (last == folder.latest()) return last;
+    const uint64_t last = last_to_apply(folder);
+    if (last == folder.latest() || folder.has_changes(last + 1)) return last;
     check_changes(folder);
     throw bad_input(
         "{} lacks the changes numbered {}, but has later files; copy that one, or move those away "
@@ -127,26 +183,39 @@ class Feeder {
   }
 
  private:
-  uint64_t last_before_gap(const BackupFolder& folder) const {
+  // The last instant before any gap or rollback.
+  uint64_t last_to_apply(const BackupFolder& folder) const {
     uint64_t last = record_.next_number();
     while (folder.has_changes(last + 1)) last++;
-    return last;
+    if (last == record_.next_number() || !is_after_rollback(folder, last)) return last;
+    uint64_t sound = record_.next_number();
+    while (!is_after_rollback(folder, sound + 1)) sound++;
+    return sound;
+  }
+
+  bool is_after_rollback(const BackupFolder& folder, uint64_t number) const {
+    const CheckedBackup file(std::vector{folder.file_of(number)}, /*shows_progress=*/false);
+    return file.header().series() == record_.series() &&
+           file.instant().rollbacks() != record_.rollbacks();
+  }
+
+  bool is_at_rollback(const BackupFolder& folder) const {
+    const uint64_t next = record_.number() + 1;
+    return folder.has_changes(next) && is_after_rollback(folder, next);
   }
 
   // Null if there are none. A folder that is being copied may have later files after a gap.
   std::unique_ptr<CheckedBackup> check_changes(const BackupFolder& folder) const {
-    const uint64_t last = last_before_gap(folder);
+    const uint64_t last = last_to_apply(folder);
     if (last == record_.number() && folder.has(last)) return nullptr;
     if (!folder.has_changes(record_.number() + 1)) {
-      throw bad_input(
-          "{} lacks the changes since {}, which the standby holds; give --replace to begin again.",
-          path_, format_time(record_.time_ms()));
+      throw bad_input("{} lacks the changes since {}, which the standby holds; {}.", path_,
+                      format_time(record_.time_ms()), kHowToBeginAgain);
     }
     auto changes = std::make_unique<CheckedBackup>(folder.files_between(record_.number(), last));
     if (changes->header().series() != record_.series() ||
         changes->header().since_ms() != record_.time_ms()) {
-      throw bad_input("{} holds another backup than this standby's; give --replace to begin again.",
-                      path_);
+      throw bad_input("{} holds another backup than this standby's; {}.", path_, kHowToBeginAgain);
     }
     return changes;
   }
@@ -218,12 +287,18 @@ void require_another_cluster(Client& client, const pb::BackupHeader& header) {
   throw bad_input("A cluster cannot be its own standby; give --cluster the standby's addresses.");
 }
 
-pb::Standby begin_standby(Client& client, const CheckedBackup& backup, const KeyRange& range,
-                          bool replaces) {
-  const pb::DateSet found = ask_for_dates(client);
+void require_no_takeover(Client& client) {
+  if (highest_fence(client) != 0) throw has_taken_over();
+}
+
+pb::Standby begin_standby(Client& client, const CheckedBackup& backup,
+                          const RestoreRequest& request) {
+  const KeyRange range = backup.clip(request.range());
   pb::Standby standby;
-  standby.set_fence(fence_above(found.fences().empty() ? 0 : std::ranges::max(found.fences())));
-  standby.set_replaces(replaces);
+  // A feeder found no fence when it began, and must stay below any takeover's since.
+  standby.set_fence(new_fence(client, request.new_standby ? highest_fence(client) : 0));
+  standby.set_replaces(request.replace);
+  standby.set_rollbacks(backup.instant().rollbacks());
   standby.set_series(backup.header().series());
   standby.set_next_number(backup.number());
   standby.set_time_ms(backup.instant().time_ms());
@@ -241,22 +316,13 @@ void note_first_restore(Client& client, pb::Standby& standby) {
 }
 
 void claim_standby(Client& client, pb::Standby& standby) {
-  while (true) {
-    pb::Standby claimed = standby;
-    claimed.set_fence(fence_above(standby.fence()));
-    standby = try_change(client, &standby, &claimed);
-    if (standby.fence() == claimed.fence()) return use_fence(client, claimed.fence());
-    if (standby.series() != claimed.series() || standby.low() != claimed.low() ||
-        standby.high() != claimed.high()) {
-      throw superseded();
-    }
-  }
+  if (!claim_or_drop(client, standby)) throw has_taken_over();
 }
 
 void end_standby_over(Client& client, const KeyRange& range) {
   std::optional<pb::Standby> standby = find_standby(client, /*must_know=*/false);
   if (!standby || !range.overlaps({standby->low(), standby->high()})) return;
-  claim_standby(client, *standby);
+  if (!claim_or_drop(client, *standby)) return;
   bar(client, {});
   change_record(client, &*standby, nullptr);
   use_fence(client, 0);

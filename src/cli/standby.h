@@ -10,7 +10,15 @@
 // A feeder that was thought dead may wake in the middle of an instant. So each process first puts
 // a higher *fence* in the record, and raises that of every group in the range to it. A slice takes
 // its source's fence along. All the process's writes have its fence, and a group runs none that has
-// a lower one than its own.
+// a lower one than its own, or one from before a rescue (base/fence.h).
+//
+// A supervisor may also start a feeder again after a takeover. But the groups keep their fences, so
+// a feeder begins no standby where it finds one, and believes no record with a lower one. Only
+// `--new-standby`, which does not keep running, begins again. tools/model/standby.h checks all
+// this.
+//
+// A standby may have the only copy of writes that the other cluster has lost. So it is never
+// brought past a *rollback*, which the follower notes in the folder after a rescue there.
 //
 // Each function's client must have its own thread.
 #pragma once
@@ -28,9 +36,11 @@ namespace roamtree::cli {
 std::optional<pb::Standby> find_standby(Client& client, bool must_know);
 // Throws a Failure if the backup is of the client's own cluster, which has answered.
 void require_another_cluster(Client& client, const pb::BackupHeader& header);
-// Records that this client is about to restore the backup's instant in this range.
-pb::Standby begin_standby(Client& client, const CheckedBackup& backup, const KeyRange& range,
-                          bool replaces);
+// Throws a Failure if the cluster, which has no record, has ever been a standby.
+void require_no_takeover(Client& client);
+// Records that this client is about to restore the backup's instant.
+pb::Standby begin_standby(Client& client, const CheckedBackup& backup,
+                          const RestoreRequest& request);
 // Records that it has done so.
 void note_first_restore(Client& client, pb::Standby& standby);
 // Throws a Failure if the request is for too few keys, or would take over short of its folder's

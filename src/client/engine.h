@@ -177,6 +177,7 @@ class Engine final : public Process, private walk::Caller {
   // Ends every call as if its deadline had come.
   void abandon_calls();
   PeerId id() const { return transport_.self(); }
+  Era era() const { return transport_.era(); }
   size_t calls_in_flight() const {
     return pending_calls_.size() + pings_.size() + watches_.calls();
   }

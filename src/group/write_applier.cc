@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/fence.h"
 #include "base/probes.h"
 #include "base/serialize.h"
 #include "base/uuid.h"
@@ -239,7 +240,9 @@ WriteApplier::IdCheck WriteApplier::check_request_id(const LoggedWrite& write,
     return IdCheck::kAnswered;
   }
 
-  if (write.fence != 0 && write.fence < fence_) {
+  if (write.fence != 0 &&
+      write.fence <
+          std::max(fence_, least_fence_in(era_of(owned_branches_.find({write.key})->epoch)))) {
     apply_result.status = pb::Reply::ID_REUSED;
     return IdCheck::kAnswered;
   }
