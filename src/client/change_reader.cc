@@ -21,23 +21,26 @@ size_t most_beginnings_at_once(const routing::Directory& directory, bool with_ro
 }
 
 // A beginning has the top group, and is routed by its key. If a home does not have a cursor, each
-// member of its group is asked in turn.
+// member of its group is asked in turn. While one of them may yet get it, that is repeated.
 class ChangeCall final : public Call {
  public:
   using Done = std::function<void(const Result&, const pb::ChangeBatch&)>;
 
   ChangeCall(GroupId group, std::string key, pb::ChangeRequest request,
-             const routing::Directory& directory, std::weak_ptr<bool> alive, Done done)
+             const routing::Directory& directory, std::weak_ptr<bool> alive, Done done,
+             size_t earlier_failures = 0)
       : group_(group),
         key_(std::move(key)),
         request_(std::move(request)),
         directory_(directory),
         alive_(std::move(alive)),
-        done_(std::move(done)) {}
+        done_(std::move(done)),
+        earlier_failures_(earlier_failures) {}
 
   std::string input_error() const override { return ""; }
   bool should_give_up() const override { return alive_.expired() || has_lost_its_group(); }
   bool is_bulk() const override { return true; }
+  bool renews_deadline() const override { return rests_ == 0; }
   bool has_long_answers() const override { return true; }
 
   void describe(pb::Continuation& continuation) const override {
@@ -49,24 +52,40 @@ class ChangeCall final : public Call {
   }
 
   Next take(pb::Reply& reply) override {
-    if (reply.status() == pb::Reply::NO) {
-      if (request_.member() == 0) unasked_ = directory_.members_of(group_);
-      if (unasked_.empty()) return Next::kFinish;
-      request_.set_member(raw(unasked_.back()));
-      unasked_.pop_back();
-      return Next::kRequest;
-    }
-    return batch_.ParseFromString(reply.value()) ? Next::kFinish : Next::kNothing;
+    if (!batch_.ParseFromString(reply.value())) return Next::kNothing;
+    return reply.status() == pb::Reply::NO ? take_denial(batch_.cursor().offset()) : Next::kFinish;
   }
 
   void finish(Outcome outcome, std::string message) override {
     if (alive_.expired()) return;
-    const bool is_lost = has_lost_its_group() || request_.member() != 0;
+    const bool is_lost = has_lost_its_group() || (request_.member() != 0 && final_from_ == 0);
     if (outcome == Outcome::kRefused && is_lost) outcome = Outcome::kNo;
     done_({.outcome = outcome, .message = std::move(message)}, batch_);
   }
 
  private:
+  Next take_denial(uint64_t offset) {
+    if (request_.member() == 0) {
+      final_from_ = offset;
+      is_final_ = true;
+      unasked_ = directory_.members_of(group_);
+      // A member that never answers uses up the call, so it must not always come first.
+      const size_t first = earlier_failures_ % std::max<size_t>(unasked_.size(), 1);
+      std::ranges::rotate(unasked_, unasked_.begin() + static_cast<ptrdiff_t>(first));
+    }
+    is_final_ &= offset >= final_from_;
+    if (!unasked_.empty()) {
+      request_.set_member(raw(unasked_.back()));
+      unasked_.pop_back();
+      return Next::kRequest;
+    }
+    if (is_final_) return Next::kFinish;
+    // The last attempt of a round is left to time out once, as a rest before the next.
+    if (rests_++ % 2 == 0) return Next::kNothing;
+    request_.clear_member();
+    return Next::kRequest;
+  }
+
   bool has_lost_its_group() const { return group_ != kTopGroup && directory_.is_retired(group_); }
 
   const GroupId group_;
@@ -76,6 +95,11 @@ class ChangeCall final : public Call {
   const routing::Directory& directory_;
   const std::weak_ptr<bool> alive_;
   const Done done_;
+  const size_t earlier_failures_;
+  // The offset from which a member's denial is final, and whether all of this round's were.
+  uint64_t final_from_ = 0;
+  bool is_final_ = true;
+  size_t rests_ = 0;
   pb::ChangeBatch batch_;
 };
 
@@ -193,15 +217,18 @@ void ChangeReader::read(GroupId group) {
   reading_.insert(group);
   engine_.start(std::make_unique<ChangeCall>(
                     group, keys.low, request, engine_.directory(), alive_,
-                    std::bind_front(&ChangeReader::take_answer, this, group, std::ref(*next.leg))),
+                    std::bind_front(&ChangeReader::take_answer, this, group, std::ref(*next.leg)),
+                    failures_[group]),
                 options_.timeout);
 }
 
 void ChangeReader::take_answer(GroupId group, Leg& leg, const Result& result,
                                const pb::ChangeBatch& batch) {
+  with_more_.erase(group);
   if (result.outcome != Outcome::kDone && result.outcome != Outcome::kNo) {
     reading_.erase(group);
     refused_.push_back(group);
+    failures_[group]++;
     return listener_.failed(result);
   }
   const bool was_unchecked = std::exchange(leg.is_unchecked, false);
@@ -215,6 +242,9 @@ void ChangeReader::take_answer(GroupId group, Leg& leg, const Result& result,
   if (was_unchecked || (!batch.is_at_end() && !holds_changes_)) to_ask.insert(group);
   reading_.erase(group);
   place_.tidy(group);
+  for (const GroupId each : to_ask) {
+    if (place_.legs().contains(each)) with_more_.insert(each);
+  }
   listener_.progressed();
   for (const GroupId each : to_ask) read(each);
 }

@@ -81,6 +81,8 @@ class ChangeReader {
   // only of a range that lies in one group.
   bool is_at_one_instant() const;
   bool awaits_changes() const { return !reading_.empty(); }
+  // Whether some group's last answer said that it has more.
+  bool is_catching_up() const { return !with_more_.empty(); }
   const StreamPlace& place() const { return place_; }
   std::string token() const { return place_.token({engine_.directory().get().cluster()}); }
   // While it is paused, the reader asks nothing. One answer from each group may still come.
@@ -114,8 +116,10 @@ class ChangeReader {
   std::set<GroupId> beginning_;
   std::set<GroupId> reading_;
   std::set<GroupId> put_off_;
+  std::set<GroupId> with_more_;
   // These are asked first, since a busy server refuses the last questions of a packet.
   std::vector<GroupId> refused_;
+  std::map<GroupId, size_t> failures_;
   std::vector<walk::Change> changes_;
   // The engine outlives this, and its calls and timers watch this pointer.
   const std::shared_ptr<bool> alive_ = std::make_shared<bool>();

@@ -13,6 +13,9 @@ constexpr Duration kLongestWaitForRows = 10s;
 constexpr Duration kLongestRestBetweenMarks = 3s;
 // Beyond this a token takes long to make, so a call waits a little for all the groups' answers.
 constexpr size_t kFewGroups = 16;
+// A watch that is behind reads on until it holds this much, so that it does not go at the pace of
+// its caller's calls (journal/watchers-catch-up.md).
+constexpr size_t kBytesReadAhead = 1 << 20;
 // The most that is held back for an instant.
 constexpr size_t kMostHeldBytes = 256 << 20;
 
@@ -63,8 +66,10 @@ std::optional<Watched> Watch::answer(bool has_waited_enough) {
   const bool is_instant = reader_.is_at_one_instant();
   if (!whole_instants_ || is_instant || (changes_.empty() && !notes_.with_rows)) {
     if (changes_.empty() && has_been_in_force_ && !has_waited_enough) return std::nullopt;
-    if (reader_.place().legs().size() > kFewGroups && reader_.awaits_changes() &&
-        !has_waited_enough &&
+    const bool awaits_more =
+        (has_been_in_force_ && reads_ahead()) ||
+        (reader_.place().legs().size() > kFewGroups && reader_.awaits_changes());
+    if (awaits_more && !has_waited_enough &&
         engine_.timers().now() < given_at_ + 2 * engine_.settings().watch_interval) {
       return std::nullopt;
     }
@@ -79,6 +84,15 @@ std::optional<Watched> Watch::answer(bool has_waited_enough) {
   if (!holds_too_much()) return std::nullopt;
   return Watched{{.outcome = Outcome::kRefused,
                   .message = "No instant was reached; see `roamtree status`, and try again."}};
+}
+
+void Watch::pause(bool is_paused) {
+  is_paused_ = is_paused;
+  reader_.pause(is_paused && !reads_ahead());
+}
+
+bool Watch::reads_ahead() const {
+  return reader_.is_catching_up() && held_bytes_ < kBytesReadAhead && !failure_;
 }
 
 bool Watch::holds_too_much() const { return held_bytes_ > kMostHeldBytes; }
@@ -144,6 +158,7 @@ void Watch::fell_behind(const KeyRanges& /*keys*/) { failure_ = {.outcome = Outc
 
 void Watch::progressed() {
   reader_.hold_changes(!reader_.is_in_force() && engine_.timers().now() < rows_come_first_until_);
+  if (is_paused_) pause(true);
   wake_();
 }
 

@@ -22,8 +22,9 @@ class Watch final : private ChangeReader::Listener {
   Watch(Engine& engine, ParsedToken from, bool whole_instants, std::function<void()> wake);
 
   const KeyRange& range() const { return reader_.place().range(); }
-  // It reads only while a call waits, so a slow caller makes it hold no more.
-  void pause(bool is_paused) { reader_.pause(is_paused); }
+  // While no call waits, it only reads a little way into a backlog. So a slow caller makes it hold
+  // no more.
+  void pause(bool is_paused);
   // Returns nothing if the call should go on waiting. After a refusal the watch may be asked again,
   // but after any other failure it is of no more use.
   std::optional<Watched> answer(bool has_waited_enough);
@@ -42,6 +43,7 @@ class Watch final : private ChangeReader::Listener {
   void progressed() override;
   void failed(const Result& result) override;
 
+  bool reads_ahead() const;
   void gather(const walk::Change& change);
   void take_mark();
   Watched give(uint64_t last_label, const StreamPlace& place, bool is_instant);
@@ -57,6 +59,7 @@ class Watch final : private ChangeReader::Listener {
   std::vector<uint64_t> labels_;
   size_t held_bytes_ = 0;
   std::optional<Result> failure_;
+  bool is_paused_ = false;
   bool has_been_in_force_ = false;
   Instant given_at_{};
   // The engine's callback watches this pointer.

@@ -47,6 +47,7 @@ void ChangeStream::save(pb::SavedGroup& saved) const {
   pb::SavedGroup::Stream& stream = *saved.mutable_stream();
   *stream.mutable_subscribed() = routing::to_routes(subscribed_);
   *stream.mutable_renewed() = routing::to_routes(renewed_);
+  stream.set_waited_ms(waited_ms_);
   stream.set_offset(log_.end().offset);
   stream.set_digest(log_.end().digest);
 }
@@ -54,6 +55,8 @@ void ChangeStream::save(pb::SavedGroup& saved) const {
 void ChangeStream::restore(const pb::SavedGroup& saved) {
   subscribed_ = routing::to_ranges(saved.stream().subscribed());
   renewed_ = routing::to_ranges(saved.stream().renewed());
+  waited_ms_ = saved.stream().waited_ms();
+  restored_at_ = saved.stream().offset();
   log_ = ChangeLog({saved.stream().offset(), saved.stream().digest()});
 }
 
@@ -156,6 +159,7 @@ void ChangeStream::note_erasure(tree::NodeSource& nodes, const tree::Branch& bra
 
 void ChangeStream::subscribe(const pb::Command::Subscribe& command) {
   renew(routing::to_ranges(command.ranges()));
+  waited_ms_ = command.is_review() ? 0 : waited_ms_ + command.waited_ms();
   if (command.is_review()) keep_only(std::exchange(renewed_, {}));
 }
 

@@ -7,14 +7,14 @@
 //
 // Subscriptions are replicated state, and name no reader. Their lifetime needs no clock: now and
 // then the home logs a *review*, which ends those that have not been renewed since the last one.
+// Homes also log how long they have waited for the next, so that a new one need not begin afresh.
 //
 // Invariants:
 //
 //  1. Each change to a subscribed key is in the stream, or else a kGap over that key is, before any
 //     later change of it. A subscription that ends leaves such a gap, and so does a rescue.
 //  2. A slice carries the subscriptions to its keys. The source's stream says where they went,
-//  after
-//     their last change there, and the target remembers where in its own stream they came.
+//     after their last change there, and the target remembers where in its own stream they came.
 #pragma once
 
 #include <deque>
@@ -43,6 +43,10 @@ class ChangeStream final : public tree::RowObserver {
   // Each is true only if it holds for every key of the range.
   bool is_subscribed(const KeyRange& range) const;
   bool is_renewed(const KeyRange& range) const;
+  uint64_t waited_for_review_ms() const { return waited_ms_; }
+  // The offset at which this replica began, after a start or a snapshot. Other members may have
+  // what lies before it. Zero once this one has dropped a record, since they would have too.
+  uint64_t missed_until() const { return log_.first_offset() == restored_at_ ? restored_at_ : 0; }
   const ChangeLog& log() const { return log_; }
   void drop_oldest() { log_.drop_oldest(); }
   // Where the group adopted a slice with subscriptions, if this replica still knows.
@@ -89,7 +93,9 @@ class ChangeStream final : public tree::RowObserver {
   KeyRanges subscribed_;
   // Those that have been asked for since the last review.
   KeyRanges renewed_;
+  uint64_t waited_ms_ = 0;
   ChangeLog log_;
+  uint64_t restored_at_ = 0;
   std::deque<Adoption> adoptions_;
 
   Command command_;

@@ -29,6 +29,13 @@ void set_cursor(group::Cursor cursor, pb::ChangeBatch& batch) {
   batch.mutable_cursor()->set_digest(cursor.digest);
 }
 
+void deny_cursor(uint64_t offset, pb::Reply& reply) {
+  pb::ChangeBatch batch;
+  set_cursor({.offset = offset}, batch);
+  serialize(batch, *reply.mutable_value());
+  reply.set_status(pb::Reply::NO);
+}
+
 std::optional<group::Cursor> find_cursor(const pb::ChangeRequest& request,
                                          const group::Group& group) {
   const group::ChangeStream& stream = group.stream();
@@ -94,12 +101,13 @@ bool read_at_member(pb::Continuation& continuation, replica::Host& replicas, wal
   }
 
   pb::Reply& reply = walker.answer(continuation);
-  const replica::Replica* replica = replicas.find(GroupId{request.group()});
+  const replica::Replica* replica =
+      member == transport.self() ? replicas.find(GroupId{request.group()}) : nullptr;
   const std::optional<group::Cursor> from =
       replica != nullptr ? find_cursor(request, group_of(*replica)) : std::nullopt;
   // A member that lags may have the cursor, and yet nothing that would take the reader further.
   if (!from || (request.cursor().move() == 0 && from == group_of(*replica).stream().log().end())) {
-    reply.set_status(pb::Reply::NO);
+    deny_cursor(replica != nullptr ? group_of(*replica).stream().log().end().offset : 0, reply);
     reply.set_era(continuation.era());
     return true;
   }

@@ -1,7 +1,9 @@
 // Reads a replica's stream of changes from a reader's cursor, which needs no leadership.
 //
 // Readers ask a group's home (stream_service.h). But a home that has restarted lacks the changes
-// from before its checkpoint. So before a reader gives up, it asks each member by name.
+// from before its checkpoint. So before a reader gives up, it asks each member by name. While
+// its token may be under a minute old, it waits for any that is out of reach, or has yet to apply
+// those changes.
 #pragma once
 
 #include <optional>
@@ -20,6 +22,8 @@ pb::ChangeRequest change_request_of(const pb::Continuation& continuation);
 std::optional<group::Cursor> find_cursor(const pb::ChangeRequest& request,
                                          const group::Group& group);
 void set_cursor(group::Cursor cursor, pb::ChangeBatch& batch);
+// Says that a cursor cannot be read from, with an offset that pb::ChangeBatch explains.
+void deny_cursor(uint64_t offset, pb::Reply& reply);
 void state_era(const group::Group& group, const pb::Continuation& continuation, pb::Reply& reply);
 
 // What a reading may use.

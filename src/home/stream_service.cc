@@ -12,8 +12,11 @@
 namespace roamtree::home {
 namespace {
 
-// A subscription lasts for between one and two of these after it was last read. A token is promised
-// to be good for a minute.
+// A token is promised to be good for this long.
+constexpr Duration kTokenLife = 60s;
+// A change of leader puts the next review off by its election, and by at most this.
+constexpr Duration kLongestUnloggedWait = 1s;
+// A subscription lasts for between one and two of these after it was last read.
 const Bound kReviewIntervalMs{"milliseconds between reviews of subscriptions", 75'000,
                               /*least=*/1000};
 // What a range or a leaf counts towards a window, besides its bytes.
@@ -105,7 +108,8 @@ void StreamService::read(const pb::Continuation& continuation) {
   state_era(leadership_.group(), continuation, reply);
   if (!from) {
     counters.stream_cursors_lost++;
-    return reply.set_status(pb::Reply::NO);
+    const bool is_promised = is_new_ && request.cursor().offset() < stream_.missed_until();
+    return deny_cursor(is_promised ? stream_.missed_until() : 0, reply);
   }
   const KeyRange range{continuation.key(), request.bound()};
   renew(range);
@@ -146,26 +150,35 @@ void StreamService::describe_end(const KeyRange& range, pb::ChangeBatch& batch) 
 }
 
 Instant StreamService::turn(Instant now) {
-  if (wanted_.empty() && !stream_.has_subscriptions()) return review_at_ = kNever;
-  if (leadership_.group().level() < kStreams || !leadership_.has_applied(logged_at_)) return kNever;
+  first_turn_at_ = std::min(first_turn_at_, now);
+  is_new_ = now - first_turn_at_ < kTokenLife;
+  if (wanted_.empty() && !stream_.has_subscriptions()) return waiting_since_ = kNever;
+  if (leadership_.group().level() < kStreams || !leadership_.has_applied(logged_at_) ||
+      !leadership_.has_applied_earlier_terms()) {
+    return kNever;
+  }
+  waiting_since_ = std::min(waiting_since_, now);
   const std::chrono::milliseconds interval(kReviewIntervalMs.value());
-  review_at_ = std::min(review_at_, now + interval);
+  const Duration left = interval - std::chrono::milliseconds(stream_.waited_for_review_ms());
+  const Instant due_at = waiting_since_ + std::min(left, kLongestUnloggedWait);
   std::erase_if(wanted_, [this](const KeyRange& range) { return stream_.is_renewed(range); });
-  const bool is_review = now >= review_at_;
-  if (wanted_.empty() && !is_review) return review_at_;
+  if (wanted_.empty() && now < due_at) return due_at;
 
+  const Duration waited = now - waiting_since_;
   pb::Command command;
   *command.mutable_subscribe()->mutable_ranges() = routing::to_routes(wanted_);
-  command.mutable_subscribe()->set_is_review(is_review);
+  if (waited >= left) {
+    kReviewIntervalMs.note_use(interval.count());
+    command.mutable_subscribe()->set_is_review(true);
+  } else {
+    command.mutable_subscribe()->set_waited_ms(waited / 1ms);
+  }
   const std::optional<replica::LogIndex> index = leadership_.propose(command);
   if (!index) return kNever;
   logged_at_ = *index;
   wanted_.clear();
-  if (is_review) {
-    kReviewIntervalMs.note_use(interval.count());
-    review_at_ = now + interval;
-  }
-  return review_at_;
+  waiting_since_ = now;
+  return now + kLongestUnloggedWait;
 }
 
 }  // namespace roamtree::home

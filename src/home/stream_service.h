@@ -50,7 +50,11 @@ class StreamService {
   // Subscriptions that are yet to be logged.
   KeyRanges wanted_;
   replica::LogIndex logged_at_{};
-  Instant review_at_ = kNever;
+  // Since when this home has waited for the next review, without having logged that.
+  Instant waiting_since_ = kNever;
+  Instant first_turn_at_ = kNever;
+  // Whether a token from before this home began may still be promised to be good.
+  bool is_new_ = true;
 };
 
 }  // namespace roamtree::home

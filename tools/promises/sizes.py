@@ -97,7 +97,7 @@ def has_groups_for_its_servers() -> bool:
 
 @faults.tests("G45 G46 G73")
 def grow_and_shrink(a: Server, *_: Server) -> None:
-    """Three servers join, and are drained together. Storms pass while their groups are emptied."""
+    """Three servers join, and are drained together. Storms pass while their groups are retired."""
     added = [Server() for _ in range(3)]
     servers.extend(added)
     start(*added)
@@ -117,9 +117,11 @@ def grow_and_shrink(a: Server, *_: Server) -> None:
         server.wipe()
         servers.remove(server)
     a.save_running()  # The end brings this back, with replicas that have been retired.
-    faults.storm(victim=a, seconds=15)
-    # A watched group is kept for 150 s after its last change of leader.
-    has_shrunk = wait(has_groups_for_its_servers, 300)
+    for _ in range(8):
+        faults.storm(victim=rng.choice([None, a]), seconds=8)
+        if wait(has_groups_for_its_servers, 12):
+            break
+    has_shrunk = wait(has_groups_for_its_servers, 180)
     groups = len(status().get("groups", []))
     expect("G73", has_shrunk, f"{len(servers)} servers have {groups} groups")
     faults.roll_back(a, a, a)

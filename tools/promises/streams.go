@@ -141,7 +141,6 @@ type watched struct {
 type watch struct {
 	who, low, high   string
 	began, inForceAt int64
-	tokenAt          int64
 	rows             map[string]string
 	keys             map[string]watched
 	shown            map[*call]bool
@@ -285,7 +284,7 @@ func (v *watch) checkLastRows(last *call) {
 // A token may end once every member of a group has stopped or been replaced, or the group is retired.
 func (v *watch) checkFallingBehind(at int64) {
 	count["watches that fell behind"]++
-	stopped, since := map[string]bool{}, max(v.began, v.tokenAt)-15000*ms // A token's place in a group that is down may be older.
+	stopped, since := map[string]bool{}, at-15000*ms
 	for _, f := range during("@down", since, at) {
 		stopped[f.Who] = true
 	}
@@ -355,7 +354,7 @@ func checkWatcher(path string, keys []*key, byName map[string]*key, last *call) 
 			for _, change := range changes {
 				v.change(change, at, byName)
 			}
-			if v.tokenAt = at; v.inForceAt == 0 {
+			if v.inForceAt == 0 {
 				v.inForceAt = at
 				v.checkFirstRows(keys)
 			}

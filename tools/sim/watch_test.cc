@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "home/stream_memory.h"
+#include "home/stream_reading.h"
 #include "sim/travel_story.h"
 
 namespace roamtree::sim {
@@ -57,6 +58,28 @@ class WatchStory : public TravelStory {
   Outcome outcome_of_resuming() {
     const Outcome first = next().result.outcome;
     return first == Outcome::kDone ? next().result.outcome : first;
+  }
+
+  // The other two members of its group restart, after a checkpoint.
+  Trap& leave_a_change_with_a_silent_member() {
+    const GroupId group = cluster.owner_of("a1");
+    SimulatedServer& home = cluster.leader_of(group);
+    std::vector<PeerId> others = alice.engine().directory().members_of(group);
+    std::erase(others, home.id());
+    bob.put("a1", "before");
+    cluster.wait(40s);
+    for (SimulatedServer& server : cluster.servers()) {
+      if (server.id() == others.front()) continue;
+      server.kill();
+      server.start();
+      EXPECT_EQ(cluster.wait_until_healthy(), "");
+    }
+    cluster.leader_of(group).process().replicas().find(group)->transfer_leadership(home.id());
+    cluster.wait(200ms);
+    return cluster.intercept([silent = others.front()](const Message& one) {
+      return one.continuation().has_read_changes() &&
+             PeerId{home::change_request_of(one.continuation()).member()} == silent;
+    });
   }
 
   size_t most_bytes_kept_by_a_server() {
@@ -135,6 +158,20 @@ TEST_P(WatchStory, AnotherMemberHasWhatARestartedHomeLacks) {
   EXPECT_GT(total_of("stream_cursors_lost", cluster), 0);
 }
 
+TEST_P(WatchStory, ATokenWaitsForTheOnlyMemberThatHasItsChanges) {
+  Trap& silence = leave_a_change_with_a_silent_member();
+  EXPECT_EQ(outcome_of_resuming(), Outcome::kRefused);
+  silence.disarm();
+  EXPECT_THAT(changes(), ElementsAre("a1 >before"));
+}
+
+TEST_P(WatchStory, ATokenWaitsForASilentMemberOnlyWhileItIsPromised) {
+  Trap& silence = leave_a_change_with_a_silent_member();
+  cluster.wait(90s);
+  EXPECT_EQ(outcome_of_resuming(), Outcome::kNo);
+  silence.disarm();
+}
+
 TEST_P(WatchStory, ATokenIsGoodForAMinuteInAnotherProcess) {
   for (int minute = 0; minute < 4; minute++) {
     const std::string key = fmt::format("c{}", minute);
@@ -167,6 +204,18 @@ TEST_P(WatchStory, NothingIsKeptOnceNobodyWatches) {
   bob.put("a1", "not kept");
   EXPECT_EQ(most_bytes_kept_by_a_server(), 0);
   EXPECT_EQ(next().result.outcome, Outcome::kNo);
+}
+
+TEST_P(WatchStory, SubscriptionsEndThoughHomesKeepChanging) {
+  const GroupId group = cluster.owner_of("a1");
+  for (size_t change = 0; change < 40; change++) {
+    const std::vector<PeerId> members = alice.engine().directory().members_of(group);
+    cluster.leader_of(group).process().replicas().find(group)->transfer_leadership(
+        members[change % members.size()]);
+    cluster.wait(4500ms);
+  }
+  bob.put("a1", "not kept");
+  EXPECT_EQ(most_bytes_kept_by_a_server(), 0);
 }
 
 TEST_P(WatchStory, ALapseIsReportedThoughAnotherWatcherKeptTheStreamAlive) {
@@ -245,6 +294,19 @@ TEST_P(WatchStory, AShiftOfHoldsIsNoChange) {
   cluster.wait(10s);
   ASSERT_GT(bob.get("a1").expires_at, end);
   EXPECT_THAT(changes(), ElementsAre("a1 >held"));
+}
+
+TEST_P(WatchStory, ABacklogTakesFewCallsThoughItTakesManyAnswers) {
+  constexpr size_t kMoves = 10;
+  const std::array groups = {cluster.owner_of("c"), cluster.owner_of("b1")};
+  for (size_t move = 0; move < kMoves; move++) {
+    bob.put("b1", std::to_string(move));
+    ASSERT_EQ(cluster.move({"b1", "b2"}, groups[move % 2]), "");
+    cluster.wait(1s);
+  }
+  size_t seen = 0;
+  for (int call = 0; call < 3; call++, cluster.wait(1s)) seen += next().changes.size();
+  EXPECT_EQ(seen, kMoves);
 }
 
 INSTANTIATE_TEST_SUITE_P(Adaptive, WatchStory, testing::Values(Policy::kAdaptive));

@@ -13,8 +13,6 @@ namespace {
 
 constexpr size_t kMostWatchers = 3;
 constexpr Duration kLongestRest = 3s;
-// With small bounds a subscription may last only a second, and a longer rest rightly ends a watch.
-constexpr Duration kSafeRest = 500ms;
 
 }  // namespace
 
@@ -54,7 +52,7 @@ void Watchers::keep_calling(Watcher& watcher) {
     if (random_.chance(2 * watcher.restlessness))
       watcher.client = &random_.pick(cluster_.clients());
     if (random_.chance(watcher.restlessness / 2)) {
-      pause = random_.between(pause, watcher.is_late ? kSafeRest : kLongestRest);
+      pause = random_.between(pause, kLongestRest);
     } else {
       call(watcher);
     }
@@ -76,7 +74,6 @@ void Watchers::returned(Watcher& watcher, Watched watched) {
   RT_CHECK(watched.result.outcome != Outcome::kBadInput);
   if (std::exchange(watcher.wants_rows, false) || watched.result.outcome == Outcome::kNo) {
     spdlog::debug("A watcher has fallen behind");
-    watcher.is_late |= expects_all_rows_ && watched.result.outcome == Outcome::kNo;
     return begin(watcher, /*with_rows=*/true);
   }
   if (!watched.result.ok()) {
@@ -111,7 +108,6 @@ bool Watchers::has_seen_everywhere(const WatchRecord& record, const std::string&
 }
 
 void Watchers::expect_all_rows() {
-  expects_all_rows_ = true;
   for (Watcher& watcher : watchers_) {
     watcher.wants_rows = watcher.record->in_force_at == kNever && !watcher.record->with_rows;
   }
