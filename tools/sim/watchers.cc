@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/bound.h"
 #include "base/check.h"
 
 namespace roamtree::sim {
@@ -13,6 +14,16 @@ namespace {
 
 constexpr size_t kMostWatchers = 3;
 constexpr Duration kLongestRest = 3s;
+// With small bounds a subscription may last only a second, and a longer rest rightly ends a watch.
+constexpr Duration kSafeRest = 500ms;
+
+bool subscriptions_outlast_rests() {
+  const auto review = std::ranges::find_if(Bound::all(), [](const Bound* bound) {
+    return bound->name().ends_with("between reviews of subscriptions");
+  });
+  RT_CHECK(review != Bound::all().end());
+  return std::chrono::milliseconds((*review)->value()) > 2 * kLongestRest;
+}
 
 }  // namespace
 
@@ -52,7 +63,8 @@ void Watchers::keep_calling(Watcher& watcher) {
     if (random_.chance(2 * watcher.restlessness))
       watcher.client = &random_.pick(cluster_.clients());
     if (random_.chance(watcher.restlessness / 2)) {
-      pause = random_.between(pause, kLongestRest);
+      pause = random_.between(
+          pause, watcher.is_late && !subscriptions_outlast_rests() ? kSafeRest : kLongestRest);
     } else {
       call(watcher);
     }
@@ -74,6 +86,7 @@ void Watchers::returned(Watcher& watcher, Watched watched) {
   RT_CHECK(watched.result.outcome != Outcome::kBadInput);
   if (std::exchange(watcher.wants_rows, false) || watched.result.outcome == Outcome::kNo) {
     spdlog::debug("A watcher has fallen behind");
+    watcher.is_late |= expects_all_rows_ && watched.result.outcome == Outcome::kNo;
     return begin(watcher, /*with_rows=*/true);
   }
   if (!watched.result.ok()) {
@@ -108,6 +121,7 @@ bool Watchers::has_seen_everywhere(const WatchRecord& record, const std::string&
 }
 
 void Watchers::expect_all_rows() {
+  expects_all_rows_ = true;
   for (Watcher& watcher : watchers_) {
     watcher.wants_rows = watcher.record->in_force_at == kNever && !watcher.record->with_rows;
   }

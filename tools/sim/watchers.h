@@ -37,6 +37,8 @@ class Watchers {
     std::weak_ptr<bool> call;
     WatchRecord* record = nullptr;
     bool wants_rows = false;
+    // It has fallen behind since the last writes began.
+    bool is_late = false;
   };
 
   void begin(Watcher& watcher, bool with_rows);
@@ -51,6 +53,7 @@ class Watchers {
   std::deque<Watcher> watchers_;
   std::deque<WatchRecord> records_;
   std::string last_refusal_;
+  bool expects_all_rows_ = false;
   bool has_stopped_ = false;
 };
 
