@@ -311,7 +311,7 @@ The bugs known at commit 2d7bd97, and those found since. L is lost data or a wro
 | [certificates-during-a-jump](certificates-during-a-jump.md) | With TLS, a brief jump of the clock kept a process from making any link | Fixed |
 | [disks-filled-by-another-program](disks-filled-by-another-program.md) | A server stopped, reads included, when another program filled its disk | **Partly fixed** |
 | [failed-tls-set-up-stops-the-process](failed-tls-set-up-stops-the-process.md) | A connection whose TLS could not be set up stopped the whole process | Fixed |
-| [fingerprints-outgrow-memory](fingerprints-outgrow-memory.md) | A server that stores far more than its memory can be killed for lack of memory | **Open** |
+| [fingerprints-outgrow-memory](fingerprints-outgrow-memory.md) | A server that stores far more than its memory can be killed for lack of memory | Fixed |
 | [healthy-on-two-machines](healthy-on-two-machines.md) | `status` said healthy while two of a group's three voters shared a machine | Fixed |
 | [ioredis-repeats-a-failed-scan](ioredis-repeats-a-failed-scan.md) | Ioredis sent a failed scan again without end | **Partly fixed** |
 | [join-alias-leads-nowhere](join-alias-leads-nowhere.md) | A new server never joined if an alias in `--join` first led to itself | Fixed |

@@ -1,37 +1,39 @@
-# A server that stores far more than its memory can be killed for lack of memory
+# A server's start and memory grew with its data
 
-**Status: open.** Nothing is lost. The operator's guide now gives the limit, but nothing enforces it. Two fixes were tried, and neither was kept.
+**Decision.** From feature level 6, a store of 2 MiB or more saves its nodes' fingerprints in its own file, in blocks of one page, and in the same commit as the nodes.
+Only a list of the blocks' checksums stays in memory. That list is saved too, sealed with the commit's number and digest.
+A start reads the list and no node. Each read checks its block against the list and its node against the block, and the scrub checks the rest.
+The price is that damage which arose while a server was down is found by a read or by the scrub, and no longer by the start.
 
-## How it showed
+## The problem
 
-Found by a review. It has not been run at full size.
+A node's own checksum cannot show that it is the latest under its ID. So a start read every node, checked that they added up to the checkpoint's digest, and kept a fingerprint of each, of about 48 bytes.
+Those outgrew [the budget](memory.md) at twelve times `--memory-mib`. And from about 4 GB on a cold cloud volume a start took longer than `--repair-after`, so the server's replicas were taken away.
 
-## Cause
+## Options
 
-A store keeps a fingerprint of each node in memory, of about 48 bytes, to know that a page is the latest. These take their room from the node cache, up to three quarters of it, and then grow beyond [the budget](memory.md).
-That begins at about 12 GiB of nodes for the default of 1,024 MiB. At about 40 GiB they have also taken the third more that an operator is asked to allow, and a start needs them all again.
-A server of the reference cluster holds 50 million rows, which at 100 bytes each are 5 GB.
+| Option | Verdict |
+|---|---|
+| Refuse writes when the fingerprints have taken their share | Built. With one small server among three nothing was refused, and it reached 2,432 nodes with room for 256. It also stopped servers with memory to spare |
+| A B-tree in place of the hash table | Measured: 28 to 39 bytes a node against 29 to 58, and lookups twice as slow. It only moves the limit |
+| Serve at once, trust each node's own checksum, and audit in the background | Not built. A write that the disk dropped leaves an old node that is sound, and it would be served |
+| Each inner node holds its children's checksums | Not built. Every write would change a whole path, and the format on the wire |
+| Blocks on disk, with a cache of their own | Not built. The kernel's page cache already keeps them, since each serves 169 nodes |
+| **Blocks on disk, under a list in memory** | Chosen. The list takes 48 bytes for each block, which is under 100 KB for a GB |
 
-The other bounds that lie outside the budget need several groups to be without a quorum or a working disk at once, and end when that does.
+## Details that mattered
 
-## Attempts that failed
+- **The loop still reads without a transaction.** A block names each node's page, and the list each block's. LMDB tells a value's page when it is put, so nodes are put first, then blocks, then the list. A miss costs two reads from the page cache in place of one.
+- **Older programs take any unknown key for damage,** and would have moved the store into quarantine. So its record has a new version, at which they stop.
+- **A small store saves nothing,** and is read whole as before. That bounds the start just as well, and spares its commits two pages.
+- **An older store** is read whole once more, and gets its blocks with its next checkpoint, or from the scrub if nobody writes to it.
+- **A salvage ignores the blocks.** Otherwise they would count as unreadable nodes, which excuse a missing one.
 
-**Refusing growth.** A server whose fingerprints had taken their share of the cache told its groups that it was [short of room](H9-writes-fill-every-disk.md). With three equally small servers, the test below then passed: writes were refused at 258 nodes.
-But a group refuses only when every majority includes such a server. With one small server among three, nothing was refused, and it reached 2,432 nodes with room for 256. A full disk stops by itself and is replaced, but memory gives no such stop before the kill.
-To refuse for one server would let it stop the writes of all its groups. The change also stopped servers whose machines have memory to spare, and told the operator to make room on their disks.
-Refusing only near the process's real limit would spare those, but was not built: it has the same gap, and a process's memory also peaks for reasons that pass.
+## What it costs
 
-**Smaller fingerprints.** The hash table was compared with a B-tree, in a program of its own, with 240,000 to a million fingerprints. The table took 29 to 58 bytes for each. The B-tree took 28 when new, and 39 once nodes had been freed and made at random.
-That moves the limit by about a third, and does not remove it. Lookups, which the loop makes for each miss of the cache, took about twice as long in the two largest runs.
-A shorter checksum would miss more stale pages, and could not keep up the checkpoint's digest, which is a sum of whole ones.
-
-What would bound them is to keep the fingerprints on disk, under a tree of checksums whose top is in memory. That is a new structure on disk, and in the way of every read.
+A checkpoint writes one more page for each block in which a node has changed: half as much again at worst, if every changed node is in a block of its own.
+The scrub reads 2 MiB a second and begins anew at each start, so a server with 10 GB must run for 80 minutes before all of it has been checked.
 
 ## Tests
 
-`MemoryBudget.HoldsTheFingerprintsOfAllThatAServerStores` is expected to fail. It uses a cache of 16 KiB, and shows that nothing stops the growth.
-
-## Known issue
-
-A server needs about 1% of the size of its data in memory. Once its `nodes` folder is over twelve times `--memory-mib`, it exceeds that budget, and nothing warns of it. Under a tight limit on memory it is then killed, at every start.
-No data is lost. Raise `--memory-mib` and the limit, or add servers.
+`SavedFingerprints.*`. Every `Damage` test, and most of the salvage's and the scrub's, runs on both kinds of store. The planted bug is `trust-saved-fingerprints`. The simulator's stores are not files, so no seed covers this.

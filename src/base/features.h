@@ -124,6 +124,9 @@ inline constexpr FeatureLevel kStreams{6};
 // A caller may have a range spread before its traffic comes (home/move/preparer.h).
 inline constexpr FeatureLevel kForecasts{6};
 
+// A large store keeps its nodes' fingerprints on disk (store/fingerprint_table.h).
+inline constexpr FeatureLevel kSavedFingerprints{6};
+
 // A group may have five replicas.
 inline constexpr FeatureLevel kFiveReplicas{6};
 

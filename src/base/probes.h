@@ -91,6 +91,7 @@ enum class Bug {
   kDropIntentsInMove,
   kUnsealForRetiredTarget,
   kCloseWithKeys,
+  kTrustSavedFingerprints,
   kReadPastIntents,
 };
 

@@ -8,6 +8,9 @@
 namespace roamtree::replica {
 namespace {
 
+// A store that may save its fingerprints takes about as much memory for them as this many do.
+constexpr uint64_t kNodesOfASmallStore = 1024;
+
 // Without backpressure to lift, the only checkpoints to come are those due by age, which can wait.
 constexpr Duration kIdleInterval = 1s;
 // A large checkpoint may take seconds. So it counts as stalled only after the first of these, or
@@ -34,7 +37,12 @@ Instant CheckpointScheduler::run(std::span<Replica* const> replicas, bool all_op
     compact_logs(replicas, now);
     for (Replica* replica : replicas) {
       entry_bytes += replica->uncheckpointed_bytes();
-      nodes += replica->nodes().node_count();
+      if (replica->machine().feature_level() >= kSavedFingerprints) {
+        context_.disk.save_fingerprints();
+        nodes += std::min(replica->nodes().node_count(), kNodesOfASmallStore);
+      } else {
+        nodes += replica->nodes().node_count();
+      }
     }
     context_.cache.set_stored_nodes(nodes);
     under_backpressure_ = apply_backpressure(replicas, entry_bytes);

@@ -35,6 +35,7 @@ struct Context {
   Random& random;
   net::Transport& transport;
   const MachineFactory make_machine;
+  store::Disk& disk;
   store::Log log;
   DiskRoom room;
   // False while memory or room is short. The disk's threads read it.

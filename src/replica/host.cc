@@ -26,6 +26,7 @@ Host::Host(const Settings& settings, const Clock& clock, Random& random, store::
                .random = random,
                .transport = transport,
                .make_machine = std::move(make_machine),
+               .disk = disk,
                .log = store::Log(disk, settings.log,
                                  [this](const store::Status& status) { log_synced(status); }),
                .room = DiskRoom(disk)} {

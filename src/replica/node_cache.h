@@ -25,7 +25,7 @@ class NodeCache {
   // Evicts down to the bound, except for nodes that an operation waiting for a load may have used.
   void end_turn(Instant now);
 
-  // The stores keep a fingerprint of each of their nodes in memory, which counts against the
+  // The stores keep the fingerprints of this many nodes in memory, which counts against the
   // cache's bound.
   void set_stored_nodes(uint64_t count) { stored_nodes_ = count; }
 

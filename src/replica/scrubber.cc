@@ -16,7 +16,7 @@ Instant Scrubber::run(std::span<Replica* const> replicas, Instant now) {
   if (current_ != nullptr) return kNever;
   if (now < next_step_at_) return next_step_at_;
 
-  // Opening a store has checked all of it.
+  // The first pass waits too, which leaves the disk to a server that is catching up.
   const Duration pause = context_.settings.scrub.pause;
   Replica* next = nullptr;
   Instant due = now + pause;

@@ -4,27 +4,27 @@
 
 namespace roamtree::store {
 
-Status newer_format(std::string_view what, uint16_t version) {
+Status newer_format(std::string_view what, uint16_t version, uint16_t newest) {
   return {Status::kFatal,
           fmt::format("{} is in format {}, and this program reads none above {}; run the newer "
                       "roamtree that wrote it.",
-                      what, version, kFormatVersion)};
+                      what, version, newest)};
 }
 
-std::string seal(std::string_view contents) {
+std::string seal(std::string_view contents, uint16_t version) {
   std::string sealed;
-  put(sealed, checksum(contents, kFormatVersion));
-  put(sealed, kFormatVersion);
+  put(sealed, checksum(contents, version));
+  put(sealed, version);
   return sealed.append(contents);
 }
 
-Result<std::string_view> unseal(std::string_view sealed, std::string_view what) {
+Result<std::string_view> unseal(std::string_view sealed, std::string_view what, uint16_t newest) {
   uint64_t expected = 0;
   uint16_t version = 0;
   if (!take(sealed, expected) || !take(sealed, version) || checksum(sealed, version) != expected) {
     return Status{Status::kDamaged, fmt::format("{} is damaged: its checksum is wrong.", what)};
   }
-  if (version > kFormatVersion) return newer_format(what, version);
+  if (version > newest) return newer_format(what, version, newest);
   return sealed;
 }
 

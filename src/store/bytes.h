@@ -14,9 +14,12 @@ namespace roamtree::store {
 // The version of every format in a data directory. The second only added to the first, which is
 // therefore still read.
 inline constexpr uint16_t kFormatVersion = 2;
+// The record of a node store that saves its fingerprints has this version instead. So a program
+// that does not know of those stops, and does not take them for damage.
+inline constexpr uint16_t kVersionWithFingerprints = 3;
 
 // The error for `what`, which is in a later format than this program reads.
-Status newer_format(std::string_view what, uint16_t version);
+Status newer_format(std::string_view what, uint16_t version, uint16_t newest = kFormatVersion);
 
 inline uint64_t checksum(std::string_view bytes, uint64_t seed = 0) { return xxh3_of(bytes, seed); }
 
@@ -48,8 +51,9 @@ inline bool take_sized(std::string_view& from, std::string_view& bytes) {
 }
 
 // Returns `contents` behind a checksum and the format's version.
-std::string seal(std::string_view contents);
+std::string seal(std::string_view contents, uint16_t version = kFormatVersion);
 // Returns a view of the contents, or else kDamaged or kFatal with a sentence about `what`.
-Result<std::string_view> unseal(std::string_view sealed, std::string_view what);
+Result<std::string_view> unseal(std::string_view sealed, std::string_view what,
+                                uint16_t newest = kFormatVersion);
 
 }  // namespace roamtree::store

@@ -38,16 +38,17 @@ bool same_nodes(const Checkpoint& a, const Checkpoint& b) {
   return a.node_count == b.node_count && a.node_bytes == b.node_bytes && a.digest == b.digest;
 }
 
-std::string encode_checkpoint(const Checkpoint& checkpoint) {
+std::string encode_checkpoint(const Checkpoint& checkpoint, bool saves_fingerprints) {
   std::string contents;
   put(contents, checkpoint.node_count);
   put(contents, checkpoint.node_bytes);
   put(contents, checkpoint.digest);
-  return seal(contents.append(checkpoint.blob));
+  return seal(contents.append(checkpoint.blob),
+              saves_fingerprints ? kVersionWithFingerprints : kFormatVersion);
 }
 
 Result<Checkpoint> decode_checkpoint(std::string_view record, std::string_view what) {
-  auto [status, contents] = unseal(record, what);
+  auto [status, contents] = unseal(record, what, kVersionWithFingerprints);
   if (!status.ok()) return status;
   Checkpoint checkpoint;
   if (!take(contents, checkpoint.node_count) || !take(contents, checkpoint.node_bytes) ||

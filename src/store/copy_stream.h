@@ -28,7 +28,7 @@ struct Fingerprint {
 // Whether two checkpoints hold the same nodes, whatever their blobs.
 bool same_nodes(const Checkpoint& a, const Checkpoint& b);
 
-std::string encode_checkpoint(const Checkpoint& checkpoint);
+std::string encode_checkpoint(const Checkpoint& checkpoint, bool saves_fingerprints = false);
 Result<Checkpoint> decode_checkpoint(std::string_view record, std::string_view what);
 
 class CopyEncoder {

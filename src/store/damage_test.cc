@@ -20,9 +20,11 @@ using testing::EndsWith;
 constexpr size_t kPageBytes = 4096;
 
 // A store with a history, so that its file holds old versions of nodes, a free list, and a branch.
-class Damage : public testing::Test {
+// The parameter says whether it saves its fingerprints.
+class Damage : public testing::TestWithParam<bool> {
  protected:
   Damage() {
+    if (GetParam()) rig.disk->save_fingerprints();
     rig.open(store);
     for (uint64_t id = 1; id <= 60; ++id) ids.push_back(NodeId{id});
     for (uint64_t version = 1; version <= 5; ++version) {
@@ -49,12 +51,26 @@ class Damage : public testing::Test {
     return rig.open(store);
   }
 
-  // Whether the open store reports damage while it is read, copied and written.
-  bool notices_in_use() {
+  bool notices_in_reading() {
+    for (size_t i = 0; i < ids.size(); ++i) {
+      const tree::NodeRef node = store->read_at_once(ids[i]);
+      EXPECT_TRUE(!node || node->bytes() == nodes[i]->bytes());
+    }
     const auto [status, read] = rig.read(*store, ids);
     if (!status.ok()) return is_damage(status);
     for (size_t i = 0; i < ids.size(); ++i) EXPECT_EQ(read[i]->bytes(), nodes[i]->bytes());
+    return false;
+  }
 
+  bool notices_in_scrubbing() {
+    const auto step =
+        rig.await<Result<ScrubStep>>([&](auto done) { store->scrub(SIZE_MAX, done); });
+    return !step.ok() && is_damage(step.status);
+  }
+
+  // Whether the open store reports damage while it is read, copied and written.
+  bool notices_in_use() {
+    if (notices_in_reading()) return true;
     std::unique_ptr<CopyReader> reader;
     if (const auto begun = rig.begin_copy(*store, reader); !begun.ok()) {
       return is_damage(begun.status);
@@ -65,10 +81,12 @@ class Damage : public testing::Test {
   }
 
   // Whether opening the file as `bytes` reports damage. If not, the store must be as good as new.
+  // With saved fingerprints a read or the first scrub may report it instead.
   bool notices_at_open(std::string_view bytes) {
     const Result<Checkpoint> opened = open_as(bytes);
     if (!opened.ok()) return is_damage(opened.status);
     EXPECT_EQ(opened.value, last);
+    if (GetParam() && (notices_in_reading() || notices_in_scrubbing())) return true;
     EXPECT_FALSE(notices_in_use());
     EXPECT_TRUE(rig.open(store).ok());
     return false;
@@ -86,7 +104,8 @@ class Damage : public testing::Test {
   }
 
   // Thousands of syncs would take minutes on some disks, and these tests are not about them.
-  RealTestDisk rig{{}, std::filesystem::exists("/dev/shm") ? "/dev/shm/" : testing::TempDir()};
+  RealTestDisk rig{{.least_bytes_to_save_fingerprints = 0},
+                   std::filesystem::exists("/dev/shm") ? "/dev/shm/" : testing::TempDir()};
   const std::filesystem::path file = rig.path / "nodes/1.lmdb";
   std::unique_ptr<NodeStore> store;
   std::vector<NodeId> ids;
@@ -96,7 +115,9 @@ class Damage : public testing::Test {
   std::string earlier;
 };
 
-TEST_F(Damage, EveryBitOfTheMetaPages) {
+INSTANTIATE_TEST_SUITE_P(SavesFingerprints, Damage, testing::Bool());
+
+TEST_P(Damage, EveryBitOfTheMetaPages) {
   constexpr size_t kMetaBytes = 152;
   ASSERT_FALSE(notices_at_open(good));
   for (const size_t page : {size_t{0}, kPageBytes}) {
@@ -107,7 +128,7 @@ TEST_F(Damage, EveryBitOfTheMetaPages) {
   }
 }
 
-TEST_F(Damage, BitsAtTheEdgesOfEveryPage) {
+TEST_P(Damage, BitsAtTheEdgesOfEveryPage) {
   // That is where LMDB keeps its own structure.
   Random random(1);
   int noticed = 0;
@@ -121,7 +142,7 @@ TEST_F(Damage, BitsAtTheEdgesOfEveryPage) {
   EXPECT_GT(noticed, 100);
 }
 
-TEST_F(Damage, PagesZeroedStaleMisplacedOrCutOff) {
+TEST_P(Damage, PagesZeroedStaleMisplacedOrCutOff) {
   EXPECT_TRUE(notices_at_open(""));
   EXPECT_TRUE(notices_at_open(std::string(good.size(), '\0')));
   for (size_t at = 0; at < good.size(); at += kPageBytes) {
@@ -137,12 +158,12 @@ TEST_F(Damage, PagesZeroedStaleMisplacedOrCutOff) {
   }
 }
 
-TEST_F(Damage, AnOpenStoreThatIsRolledBackServesNoOldNode) {
+TEST_P(Damage, AnOpenStoreThatIsRolledBackServesNoOldNode) {
   overwrite(file, earlier);
   EXPECT_EQ(rig.read(*store, {NodeId{1}}).status.code, Status::kDamaged);
 }
 
-TEST_F(Damage, AnOpenStoreThatLosesPages) {
+TEST_P(Damage, AnOpenStoreThatLosesPages) {
   int noticed = 0;
   for (size_t at = 0; at < good.size(); at += kPageBytes) {
     SCOPED_TRACE(at);
@@ -157,7 +178,7 @@ TEST_F(Damage, AnOpenStoreThatLosesPages) {
 }
 
 // With nothing read first, so that it is LMDB's writing that would meet the damage.
-TEST_F(Damage, BitsThatFlipUnderAnOpenStoreCostAtMostThatStore) {
+TEST_P(Damage, BitsThatFlipUnderAnOpenStoreCostAtMostThatStore) {
   constexpr size_t kHeaderBytes = 24;
   Random random(1);
   const Changes shrinking{.freed = {ids.begin(), ids.end() - 1}};
@@ -181,7 +202,7 @@ TEST_F(Damage, BitsThatFlipUnderAnOpenStoreCostAtMostThatStore) {
 }
 
 // Two nodes fill a leaf of LMDB's, so its tree has three levels, and erasures merge pages at each.
-TEST_F(Damage, ACheckpointUsesNoPageThatWasNotAudited) {
+TEST_P(Damage, ACheckpointUsesNoPageThatWasNotAudited) {
   Changes filling;
   Changes shrinking;
   for (uint64_t id = 100; id < 800; ++id) {
@@ -201,7 +222,7 @@ TEST_F(Damage, ACheckpointUsesNoPageThatWasNotAudited) {
   EXPECT_GT(spared, 20);
 }
 
-TEST_F(Damage, ACrashInsideACheckpointCostsOneStore) {
+TEST_P(Damage, ACrashInsideACheckpointCostsOneStore) {
   std::unique_ptr<NodeStore> other;
   rig.open(other, kTopGroup);
   overwrite(file, good.substr(0, 2 * kPageBytes));
@@ -220,8 +241,12 @@ TEST(CrashGuardDeathTest, AFaultOutsideItStillEndsTheProcess) {
   EXPECT_DEATH(raise(SIGSEGV), "");
 }
 
-TEST(ReadingAtOnce, GivesANodeOnlyIfThePageCacheHoldsWhatWasLastWritten) {
-  RealTestDisk rig;
+class ReadingAtOnce : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(SavesFingerprints, ReadingAtOnce, testing::Bool());
+
+TEST_P(ReadingAtOnce, GivesANodeOnlyIfThePageCacheHoldsWhatWasLastWritten) {
+  RealTestDisk rig({.least_bytes_to_save_fingerprints = 0});
+  if (GetParam()) rig.disk->save_fingerprints();
   const Path path = rig.path / "nodes/1.lmdb";
   std::unique_ptr<NodeStore> store;
   rig.open(store);

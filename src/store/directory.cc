@@ -80,6 +80,7 @@ class Directory final : public Disk {
   }
 
   void keep_spare_records() override { stores_.keep_spare_records(); }
+  void save_fingerprints() override { stores_.save_fingerprints(); }
 
   Quarantine& quarantine() override { return quarantine_; }
 

@@ -19,6 +19,9 @@ struct DirectorySettings {
   size_t write_threads = 2;
   // Address space for each store. It grows when it must.
   uint64_t first_map_bytes = 256 << 20;
+  // A store with fewer bytes of nodes than this does not save their fingerprints
+  // (store/fingerprint_table.h), and is read whole when it is opened.
+  uint64_t least_bytes_to_save_fingerprints = 2 << 20;
   // The size of each of the two files that hold room for the log (store/direct_log_files.h). If it
   // is zero, none is held.
   uint64_t held_segment_bytes = 0;

@@ -105,6 +105,9 @@ class Disk {
 
   // From now on each store is written with a spare copy of its checkpoint's record.
   virtual void keep_spare_records() = 0;
+  // From now on a large store saves its fingerprints, and so opens without reading its nodes
+  // (store/fingerprint_table.h).
+  virtual void save_fingerprints() {}
 
   virtual Quarantine& quarantine() = 0;
 

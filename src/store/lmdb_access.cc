@@ -203,11 +203,22 @@ ValuePage Transaction::page_of(std::string_view key) {
   return page;
 }
 
-void Transaction::put(std::string_view key, std::string_view value) {
+ValuePage Transaction::put(std::string_view key, std::string_view value) {
   give_way();
   MDB_val key_bytes = value_of(key);
   MDB_val value_bytes = value_of(value);
-  attempt([&] { return mdb_put(transaction_, database_, &key_bytes, &value_bytes, 0); });
+  ValuePage page = ValuePage::kNone;
+  attempt([&] {
+    const int error = mdb_put(transaction_, database_, &key_bytes, &value_bytes, MDB_RESERVE);
+    if (error != 0) return error;
+    char* const place = static_cast<char*>(value_bytes.mv_data);
+    std::ranges::copy(value, place);
+    if (value.size() >= lmdb_.page_bytes_ / 2) {
+      page = static_cast<ValuePage>(tree::load<lmdb::PageHeader>(place - kPageHeaderBytes).number);
+    }
+    return 0;
+  });
+  return page;
 }
 
 void Transaction::erase(std::string_view key) {

@@ -83,7 +83,8 @@ class Transaction {
   // Finds a value's first overflow page, without touching the value. Only for a reading
   // transaction.
   ValuePage page_of(std::string_view key);
-  void put(std::string_view key, std::string_view value);
+  // Returns the value's first overflow page, if it is large enough to be sure of one.
+  ValuePage put(std::string_view key, std::string_view value);
   // The key need not exist.
   void erase(std::string_view key);
   void commit();

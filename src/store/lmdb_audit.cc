@@ -44,6 +44,7 @@ std::vector<bool> leaves_within_reach(const std::vector<Leaf>& leaves, const Edi
   std::vector<bool> reached(leaves.size());
   std::vector<size_t> erasures(leaves.size());
   for (const auto& [key, value] : edits.puts) reached[leaf_of(leaves, key)] = true;
+  for (const std::string& key : edits.later_puts) reached[leaf_of(leaves, key)] = true;
   for (const std::string& key : edits.erasures) ++erasures[leaf_of(leaves, key)];
   if (edits.erasures.empty()) return reached;
 
@@ -71,8 +72,13 @@ class Audit {
   std::string_view of_everything(VisitEntry visit) {
     if (const std::string_view flaw = check_bookkeeping(); !flaw.empty()) return flaw;
     if (!walk(newer_.main, visit)) return "its index is not sound";
-    const auto unclaimed = static_cast<uint64_t>(std::ranges::count(claimed_, false));
-    return unclaimed > file_bytes_ / page_bytes_ ? "its length is not sound" : "";
+    return check_length();
+  }
+
+  std::string_view below(const std::string& end, VisitEntry visit, uint64_t& commit) {
+    if (const std::string_view flaw = check_bookkeeping(); !flaw.empty()) return flaw;
+    commit = newer_.transaction;
+    return walk_below(end, visit) ? check_length() : "its index is not sound";
   }
 
   std::string_view of_entries(const std::vector<std::string>& keys, VisitEntry visit) {
@@ -105,6 +111,11 @@ class Audit {
     if (!read_metas()) return "its first two pages are not sound";
     claimed_.resize(newer_.last_page + 1);
     return check_free_list() ? "" : "its list of free pages is not sound";
+  }
+
+  std::string_view check_length() const {
+    const auto unclaimed = static_cast<uint64_t>(std::ranges::count(claimed_, false));
+    return unclaimed > file_bytes_ / page_bytes_ ? "its length is not sound" : "";
   }
 
   // Commits write the two meta pages in turn.
@@ -169,9 +180,23 @@ class Audit {
     std::vector<bool> wanted(leaves_.size());
     for (const std::string& key : keys) wanted[leaf_of(leaves_, key)] = true;
     const absl::flat_hash_set<std::string_view> sought(keys.begin(), keys.end());
+    return read_entries(
+        wanted, [&](std::string_view key) { return sought.contains(key); }, visit);
+  }
+
+  bool walk_below(const std::string& end, VisitEntry visit) {
+    if (!list_leaves(newer_.main) || leaves_.empty()) return false;
+    std::vector<bool> wanted(leaf_of(leaves_, end) + 1, true);
+    wanted.resize(leaves_.size());
+    return read_entries(
+        wanted, [&](std::string_view key) { return key < end; }, visit);
+  }
+
+  bool read_entries(const std::vector<bool>& wanted,
+                    absl::FunctionRef<bool(std::string_view key)> is_sought, VisitEntry visit) {
     bool sound = true;
     const auto take_cell = [&](const Cell& cell) {
-      if (!sought.contains(cell.key)) return;
+      if (!is_sought(cell.key)) return;
       if (cell.header.flags != kBigValue) return visit(cell.key, cell.value);
       sound = sound && read_big_value(big_value_of(cell), visit);
     };
@@ -183,6 +208,7 @@ class Audit {
     if (!list_leaves(newer_.main) || leaves_.empty()) return false;
     absl::flat_hash_set<std::string_view> keys(edits.erasures.begin(), edits.erasures.end());
     for (const auto& [key, value] : edits.puts) keys.insert(key);
+    keys.insert(edits.later_puts.begin(), edits.later_puts.end());
     bool sound = true;
     const auto check_cell = [&](const Cell& cell) {
       if (cell.header.flags != kBigValue || !keys.contains(cell.key)) return;
@@ -311,6 +337,11 @@ auto reader_of(const File& file) {
 
 std::string_view audit(const File& file, VisitEntry visit) {
   return Audit(file, reader_of(file)).of_everything(visit);
+}
+
+std::string_view audit_below(const std::string& end, const File& file, VisitEntry visit,
+                             uint64_t& commit) {
+  return Audit(file, reader_of(file)).below(end, visit, commit);
 }
 
 std::string_view audit_entries(const std::vector<std::string>& keys, const File& file,

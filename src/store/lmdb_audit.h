@@ -22,6 +22,8 @@ using VisitEntry = absl::FunctionRef<void(std::string_view key, std::string_view
 // What one commit does, in this order.
 struct Edits {
   std::vector<std::pair<std::string, std::string_view>> puts;
+  // The keys of values that depend on where those were put.
+  std::vector<std::string> later_puts;
   std::vector<std::string> erasures;
 };
 
@@ -30,6 +32,10 @@ struct Edits {
 
 // Visits every entry, in no useful order. The entries' own bytes are the visitor's to check.
 std::string_view audit(const File& file, VisitEntry visit);
+// Visits the entries whose keys are below `end`, and gives the number of the last commit. Beyond
+// those entries it reads only LMDB's branch pages and the free list.
+std::string_view audit_below(const std::string& end, const File& file, VisitEntry visit,
+                             uint64_t& commit);
 // Visits the entries with these keys, where they exist. Reads LMDB's branch pages, the free list,
 // and no other page that it does not need. It reads whole blocks, so `file` may be open with
 // O_DIRECT.

@@ -44,6 +44,22 @@ lmdb::Edits edits_for(const Changes& changes, const RecordPieces& record,
   return edits;
 }
 
+// In order of ID. Of several changes to one node, the last counts.
+FingerprintTable::Entries fingerprints_of(const Changes& changes) {
+  FingerprintTable::Entries entries;
+  for (const auto& [id, node] : changes.written) {
+    RT_CHECK(id != kNoNode && node);
+    give_way();
+    entries.push_back(FingerprintTable::Entry::of(id, node->bytes()));
+  }
+  for (const NodeId id : changes.freed) entries.push_back({id});
+  std::ranges::reverse(entries);
+  std::ranges::stable_sort(entries, {}, &FingerprintTable::Entry::id);
+  const auto repeated = std::ranges::unique(entries, {}, &FingerprintTable::Entry::id);
+  entries.erase(repeated.begin(), repeated.end());
+  return entries;
+}
+
 }  // namespace
 
 Result<Checkpoint> NodeFile::open() {
@@ -52,28 +68,63 @@ Result<Checkpoint> NodeFile::open() {
   // If an earlier process was killed inside a commit, that commit may not be durable yet.
   if (Status status = file.sync(); !status.ok()) return fail(status);
 
-  Checkpoint found;
   RecordPieces pieces;
+  FingerprintTable::Pieces list;
+  const auto take_piece = [&](std::string_view key, std::string_view value) {
+    if (FingerprintTable::is_key_of_list(key)) {
+      list.emplace(key, value);
+    } else {
+      pieces.emplace(key, value);
+    }
+  };
+  uint64_t commit = 0;
   const std::string_view flaw =
-      lmdb::audit(file, [&](std::string_view key, std::string_view value) {
-        if (const NodeId id = node_of(key); id != kNoNode) {
-          (fingerprints_[id] = {Fingerprint::of(id, value)}).add_to(found);
-        } else {
-          pieces.emplace(key, value);
-        }
-      });
+      lmdb::audit_below(FingerprintTable::key_below_blocks(), file, take_piece, commit);
   if (!flaw.empty()) return fail(damaged(flaw));
   const Result<Checkpoint> recorded = decode_checkpoint(join_record(pieces), path_.string());
   if (!recorded.ok()) return fail(recorded.status);
-  if (!same_nodes(found, recorded.value)) return fail(damaged("its nodes do not add up"));
+  checkpoint_ = recorded.value;
+  record_keys_ = keys_of(pieces);
+
+  std::optional<FingerprintTable> saved;
+  Entries entries;
+  if (list.empty()) {
+    if (Status status = read_all_nodes(file, entries); !status.ok()) return fail(status);
+  } else {
+    saved = FingerprintTable::from_list(list, commit, checkpoint_.digest);
+    if (!saved) return fail(damaged(kBadFingerprints));
+  }
 
   const int error = lmdb_.open(path_, std::max(settings_.first_map_bytes, 2 * file.size()));
   if (error != 0) return fail(lmdb_status(error, "open", path_));
-  find_pages(fingerprints_);
-  record_keys_ = keys_of(pieces);
-  checkpoint_ = recorded.value;
+  // An error here is left for reads to find.
+  Transaction transaction(lmdb_, Transaction::kRead);
+  for (Entry& entry : entries) {
+    give_way();
+    entry.page = transaction.page_of(node_key(entry.id));
+  }
+  table_ =
+      std::make_shared<FingerprintTable>(saved ? std::move(*saved) : FingerprintTable(entries));
   measure_unused();
   return checkpoint_;
+}
+
+Status NodeFile::read_all_nodes(const File& file, Entries& entries) const {
+  Checkpoint found;
+  size_t others = 0;
+  const auto take_entry = [&](std::string_view key, std::string_view value) {
+    if (const NodeId id = node_of(key); id != kNoNode) {
+      entries.emplace_back(Entry::of(id, value)).fingerprint().add_to(found);
+    } else {
+      others++;
+    }
+  };
+  const std::string_view flaw = lmdb::audit(file, take_entry);
+  if (!flaw.empty()) return damaged(flaw);
+  if (!same_nodes(found, checkpoint_)) return damaged("its nodes do not add up");
+  if (others != record_keys_.size()) return damaged(kBadFingerprints);
+  std::ranges::sort(entries, {}, &Entry::id);
+  return {};
 }
 
 Status NodeFile::create(const Path& draft) {
@@ -91,17 +142,22 @@ Result<std::vector<tree::NodeRef>> NodeFile::read(std::span<const NodeId> ids) {
   {
     const std::shared_lock mapped(map_mutex_);
     Transaction transaction(lmdb_, Transaction::kRead);
-    std::vector<Fingerprint> wanted;
-    for (const NodeId id : ids) wanted.push_back(expected(transaction, id));
+    const std::shared_ptr<const FingerprintTable> table = table_seen_by(transaction);
     lock.unlock();
 
     sound = transaction.error() == 0;
     std::string key;
     std::string bytes;
     for (size_t i = 0; i < ids.size() && sound; ++i) {
-      if (wanted[i] == Fingerprint{}) continue;
+      const FingerprintTable::Block* block = table->block_from(ids[i]);
+      if (block == nullptr) continue;
+      const std::shared_ptr<const Entries> entries = block->load(transaction);
+      sound = entries != nullptr;
+      if (!sound) break;
+      const Fingerprint wanted = FingerprintTable::find(*entries, ids[i]).fingerprint();
+      if (wanted == Fingerprint{}) continue;
       if (transaction.seek(node_key(ids[i]), key, bytes) &&
-          Fingerprint::of(ids[i], bytes) == wanted[i]) {
+          Fingerprint::of(ids[i], bytes) == wanted) {
         nodes[i] = tree::Node::parse(bytes);
       }
       sound = static_cast<bool>(nodes[i]);
@@ -114,14 +170,19 @@ Result<std::vector<tree::NodeRef>> NodeFile::read(std::span<const NodeId> ids) {
 tree::NodeRef NodeFile::read_at_once(NodeId id) {
   std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock || !failure_.ok()) return {};
-  const auto found = fingerprints_.find(id);
-  if (found == fingerprints_.end() || found->second.page == ValuePage::kNone) return {};
-  const PlacedFingerprint wanted = found->second;
+  const std::shared_ptr<const FingerprintTable> table = table_;
   lock.unlock();
+  const FingerprintTable::Block* block = table->block_from(id);
+  if (block == nullptr) return {};
+  const std::shared_ptr<const Entries> entries = block->load_if_cached(lmdb_);
+  if (!entries) return {};
+  const Entry wanted = FingerprintTable::find(*entries, id);
+  if (wanted.page == ValuePage::kNone) return {};
 
   thread_local std::string bytes;
   bytes.resize(wanted.bytes);
-  if (!lmdb_.read_if_cached(wanted.page, bytes) || Fingerprint::of(id, bytes) != wanted) return {};
+  if (!lmdb_.read_if_cached(wanted.page, bytes)) return {};
+  if (Fingerprint::of(id, bytes) != wanted.fingerprint()) return {};
   return tree::Node::parse(bytes);
 }
 
@@ -137,12 +198,7 @@ Result<Checkpoint> NodeFile::commit_if_room(const Changes& changes, bool with_sp
   for (const auto& held : copies_) {
     if (const std::shared_ptr<Copy> copy = held.lock()) copy->preserve(changes);
   }
-  Staged staged = stage(changes);
-  {
-    const std::lock_guard lock(mutex_);
-    if (!failure_.ok()) return failure_;
-    staged_ = std::move(staged);
-  }
+  if (const std::lock_guard lock(mutex_); !failure_.ok()) return failure_;
   const Status status = write(changes, with_spare_record);
   if (status.code == Status::kNoRoom) {
     // What it did write is unused, and may be all that another store lacks.
@@ -154,63 +210,63 @@ Result<Checkpoint> NodeFile::commit_if_room(const Changes& changes, bool with_sp
   }
   if (!status.ok()) return fail(status);
   if (changes.written.size() > kMaxKeptBuffers) free_buffers();
-  find_pages(staged_->changed);
   note_commit(changes);
 
   const std::lock_guard lock(mutex_);
-  for (const auto& [id, fingerprint] : staged_->changed) {
-    if (fingerprint == Fingerprint{}) {
-      fingerprints_.erase(id);
-    } else {
-      fingerprints_[id] = fingerprint;
-    }
-  }
+  table_ = std::move(staged_->table);
   checkpoint_ = std::move(staged_->checkpoint);
   staged_.reset();
   return checkpoint_;
 }
 
-NodeFile::Staged NodeFile::stage(const Changes& changes) const {
-  Staged staged{.checkpoint = {changes.blob, checkpoint_.node_count, checkpoint_.node_bytes,
-                               checkpoint_.digest}};
-  for (const auto& [id, node] : changes.written) {
-    RT_CHECK(id != kNoNode && node);
-    give_way();
-    staged.changed[id] = {Fingerprint::of(id, node->bytes())};
-  }
-  for (const NodeId id : changes.freed) staged.changed[id] = {};
-  for (const auto& [id, fingerprint] : staged.changed) {
-    const auto old = fingerprints_.find(id);
-    if (old != fingerprints_.end()) old->second.remove_from(staged.checkpoint);
-    if (fingerprint != Fingerprint{}) fingerprint.add_to(staged.checkpoint);
-  }
-  return staged;
+bool NodeFile::saves_fingerprints_of(const Checkpoint& checkpoint) const {
+  if (table_->is_saved()) return true;
+  return may_save_fingerprints_ != nullptr && *may_save_fingerprints_ &&
+         checkpoint.node_bytes >= settings_.least_bytes_to_save_fingerprints;
 }
 
 Status NodeFile::write(const Changes& changes, bool with_spare_record) {
-  const RecordPieces record =
-      split_record(encode_checkpoint(staged_->checkpoint), with_spare_record);
-  const lmdb::Edits edits = edits_for(changes, record, record_keys_);
+  Checkpoint next{changes.blob, checkpoint_.node_count, checkpoint_.node_bytes, checkpoint_.digest};
+  std::optional<FingerprintTable::Update> update;
+  {
+    Transaction reading(lmdb_, Transaction::kRead);
+    update = table_->update(fingerprints_of(changes), reading, next);
+  }
+  if (!update) return damaged(kBadFingerprints);
+  const bool saves = saves_fingerprints_of(next);
+  if (saves) table_->plan_to_save(*update);
+
+  const RecordPieces record = split_record(encode_checkpoint(next, saves), with_spare_record);
+  lmdb::Edits edits = edits_for(changes, record, record_keys_);
+  edits.later_puts = update->written_keys;
+  std::ranges::copy(update->erased_keys, std::back_inserter(edits.erasures));
   // The guard is enough for reads. A write that believed a bad page could hang, or spoil the heap.
   const std::string_view flaw =
       record_keys_.empty() ? "" : lmdb::audit_ahead_of(edits, lmdb_.file());
   if (!flaw.empty()) return damaged(flaw);
   GentleSync gentle;
-  Status status = lmdb_status(make(edits), "write", path_);
+  Status status = lmdb_status(make(edits, *update, next), "write", path_);
   if (status.ok()) record_keys_ = keys_of(record);
   // Until its sync, a commit has written only to pages that the last one does not use.
   return gentle.has_begun_sync() ? status : waiting_for_room(status);
 }
 
-int NodeFile::make(const lmdb::Edits& edits) {
+int NodeFile::make(const lmdb::Edits& edits, FingerprintTable::Update& update,
+                   const Checkpoint& next) {
   while (true) {
     {
       Transaction transaction(lmdb_, Transaction::kWrite);
-      for (const auto& [key, value] : edits.puts) transaction.put(key, value);
+      for (const auto& [key, value] : edits.puts) {
+        update.next.set_page(node_of(key), transaction.put(key, value));
+      }
+      Staged staged{transaction.number(), next};
+      auto table = std::make_shared<FingerprintTable>(update.next);
+      if (!update.written_keys.empty()) table->save(transaction, next.digest);
+      staged.table = std::move(table);
       for (const std::string& key : edits.erasures) transaction.erase(key);
       {
         const std::lock_guard lock(mutex_);
-        staged_->number = transaction.number();
+        staged_ = std::move(staged);
       }
       transaction.commit();
       if (!transaction.map_was_full()) return transaction.error();
@@ -235,22 +291,10 @@ void NodeFile::free_buffers() {
   lmdb_.swap_environment(*fresh);
 }
 
-// Readers of a staged commit look at fingerprints alone, so this needs no lock. An error is left
-// for them to find.
-void NodeFile::find_pages(Fingerprints& fingerprints) {
-  Transaction transaction(lmdb_, Transaction::kRead);
-  for (auto& [id, fingerprint] : fingerprints) {
-    give_way();
-    fingerprint.page = transaction.page_of(node_key(id));
-  }
-}
-
 Result<std::shared_ptr<NodeFile::Copy>> NodeFile::begin_copy() {
-  NodeId highest = kNoNode;
-  for (const auto& [id, fingerprint] : fingerprints_) highest = std::max(highest, id);
   const std::lock_guard lock(mutex_);
   if (!failure_.ok()) return failure_;
-  auto copy = std::make_shared<Copy>(shared_from_this(), highest);
+  auto copy = std::make_shared<Copy>(shared_from_this(), table_->highest());
   std::erase_if(copies_, [](const auto& held) { return held.expired(); });
   copies_.push_back(copy);
   return copy;
@@ -261,16 +305,9 @@ NodeId NodeFile::first_node_after(NodeId id, Transaction& transaction, std::stri
   return transaction.seek(key_after(id), key, bytes) ? node_of(key) : kNoNode;
 }
 
-bool NodeFile::sees_staged(const Transaction& transaction) const {
-  return staged_ && staged_->number != 0 && staged_->number == transaction.number();
-}
-
-Fingerprint NodeFile::expected(const Transaction& transaction, NodeId id) const {
-  const bool changed = sees_staged(transaction) && staged_->changed.contains(id);
-  const Fingerprints& table = changed ? staged_->changed : fingerprints_;
-  const auto found = table.find(id);
-  if (found == table.end()) return {};
-  return {found->second.checksum, found->second.bytes};
+std::shared_ptr<const FingerprintTable> NodeFile::table_seen_by(
+    const Transaction& transaction) const {
+  return staged_ && staged_->number == transaction.number() ? staged_->table : table_;
 }
 
 Status NodeFile::fail(Status status) {

@@ -1,11 +1,11 @@
 // A group's checkpoint in an LMDB file (docs/formats/data-directory.md). Every call blocks, except
 // `read_at_once`.
 //
-// A node's own checksum cannot show that it is the *latest* under its ID. So the whole file is
-// checked when it is opened, against the digest in its checkpoint's record. The check leaves a
-// fingerprint of every node in memory, and each read is compared with that. The fingerprints also
-// let the loop read a node straight from the page cache, with no transaction, since stale bytes do
-// not match.
+// A node's own checksum cannot show that it is the *latest* under its ID. So each read is compared
+// with the node's fingerprint (store/fingerprint_table.h). If the file has none saved, opening it
+// reads every node, and checks their sum against the digest in the checkpoint's record. The
+// fingerprints also let the loop read a node straight from the page cache, with no transaction,
+// since stale bytes do not match.
 //
 // One thread at a time commits. Any number read meanwhile, and never wait for its sync. The first
 // failure is final: every later call repeats it.
@@ -20,10 +20,9 @@
 #include <span>
 #include <vector>
 
-#include <absl/container/flat_hash_map.h>
-
 #include "store/copy_stream.h"
 #include "store/directory.h"
+#include "store/fingerprint_table.h"
 #include "store/lmdb_access.h"
 #include "store/lmdb_audit.h"
 
@@ -34,9 +33,13 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
   // In store/node_file_copy.h.
   class Copy;
 
-  // `path` is the file's name in error messages.
-  NodeFile(Path path, const DirectorySettings& settings)
-      : path_(std::move(path)), settings_(settings) {}
+  // `path` is the file's name in error messages. Older programs take saved fingerprints for damage,
+  // so a file gets its first only once `may_save_fingerprints` is true. Null means never.
+  NodeFile(Path path, const DirectorySettings& settings,
+           const std::atomic<bool>* may_save_fingerprints = nullptr)
+      : path_(std::move(path)),
+        settings_(settings),
+        may_save_fingerprints_(may_save_fingerprints) {}
 
   // Call one of these first. `create` begins a new file under a temporary name. The file is not a
   // node store until its first commit.
@@ -47,7 +50,7 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
   // Never blocks. As in NodeStore.
   tree::NodeRef read_at_once(NodeId id);
   // As in NodeStore. Only between commits, on the thread that makes them.
-  Result<ScrubStep> scrub(size_t bytes);
+  Result<ScrubStep> scrub(size_t bytes, bool with_spare_record);
   Result<Checkpoint> commit(const Changes& changes, bool with_spare_record = false);
   // The same, but may return kNoRoom, which is not final.
   Result<Checkpoint> commit_if_room(const Changes& changes, bool with_spare_record);
@@ -59,17 +62,15 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
   Status release_unused(bool is_short, bool with_spare_record);
 
  private:
-  // An empty fingerprint stands for no node. The page fits in its padding.
-  struct PlacedFingerprint : Fingerprint {
-    ValuePage page = ValuePage::kNone;
-  };
-  using Fingerprints = absl::flat_hash_map<NodeId, PlacedFingerprint>;
+  using Entry = FingerprintTable::Entry;
+  using Entries = FingerprintTable::Entries;
+  static constexpr std::string_view kBadFingerprints = "its fingerprints are not sound";
 
   // A commit that LMDB may already be showing to readers.
   struct Staged {
     uint64_t number = 0;
     Checkpoint checkpoint;
-    Fingerprints changed;
+    std::shared_ptr<const FingerprintTable> table;
   };
 
   // The state of `release_unused` (store/node_file_release.cc).
@@ -87,33 +88,35 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
   // kNoNode if there is none.
   static NodeId first_node_after(NodeId id, Transaction& transaction, std::string& bytes);
 
-  Staged stage(const Changes& changes) const;
+  Status read_all_nodes(const File& file, Entries& entries) const;
+  bool saves_fingerprints_of(const Checkpoint& checkpoint) const;
   Status write(const Changes& changes, bool with_spare_record);
-  int make(const lmdb::Edits& edits);
+  int make(const lmdb::Edits& edits, FingerprintTable::Update& update, const Checkpoint& next);
   int grow_map();
   void free_buffers();
-  void find_pages(Fingerprints& fingerprints);
-  std::vector<std::string> next_keys_to_scrub(size_t bytes);
+  // Returns false if a block of fingerprints is damaged.
+  bool choose_to_scrub(size_t bytes, Entries& nodes, std::vector<std::string>& keys);
   void note_commit(const Changes& changes);
   void measure_unused();
   Status punch_free_pages(bool keeps_older_commit);
   Status fail(Status status);
   Status damaged(std::string_view why) const;
 
-  // These need `mutex_`.
-  bool sees_staged(const Transaction& transaction) const;
-  Fingerprint expected(const Transaction& transaction, NodeId id) const;
+  // This needs `mutex_`.
+  std::shared_ptr<const FingerprintTable> table_seen_by(const Transaction& transaction) const;
 
   const Path path_;
   const DirectorySettings settings_;
+  const std::atomic<bool>* const may_save_fingerprints_;
   Lmdb lmdb_;
   // The unused room that the file system may take back.
   std::atomic<uint64_t> releasable_bytes_ = 0;
   std::atomic<uint64_t> used_bytes_ = 0;
-  // The next four members are used only by the committing thread.
+  // The next five members are used only by the committing thread.
   Release release_;
-  // The nodes that the scrub's present pass has yet to read, in descending order.
-  std::vector<NodeId> unscrubbed_;
+  // The last node that the scrub's present pass has read, and the last that it must read.
+  NodeId scrubbed_through_ = kNoNode;
+  NodeId scrub_until_ = kNoNode;
   // The keys of the pieces of the checkpoint's record. Empty until a new file's first commit.
   std::vector<std::string> record_keys_;
   // The copies that are being read out.
@@ -124,7 +127,7 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
   std::mutex mutex_;
   Status failure_;
   Checkpoint checkpoint_;
-  Fingerprints fingerprints_;
+  std::shared_ptr<const FingerprintTable> table_ = std::make_shared<FingerprintTable>();
   std::optional<Staged> staged_;
 
   // Reads hold this lock shared, and moving the map holds it exclusively. It is always taken with

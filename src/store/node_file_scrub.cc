@@ -3,7 +3,6 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <functional>
 
 #include "store/node_file.h"
 #include "store/node_keys.h"
@@ -11,50 +10,76 @@
 
 namespace roamtree::store {
 
-// Nodes written since the pass began are left to the next one.
-std::vector<std::string> NodeFile::next_keys_to_scrub(size_t bytes) {
-  std::vector<std::string> keys;
-  if (unscrubbed_.empty()) {
-    for (const auto& [id, fingerprint] : fingerprints_) unscrubbed_.push_back(id);
-    std::ranges::sort(unscrubbed_, std::greater());
-    keys = record_keys_;
+// Nodes made since the pass began are left to the next one.
+bool NodeFile::choose_to_scrub(size_t bytes, Entries& nodes, std::vector<std::string>& keys) {
+  Transaction transaction(lmdb_, Transaction::kRead);
+  for (size_t taken = 0; taken < bytes && scrubbed_through_ < scrub_until_;) {
+    const FingerprintTable::Block* block = table_->block_from(NodeId{raw(scrubbed_through_) + 1});
+    if (block == nullptr) {
+      scrubbed_through_ = scrub_until_;
+      break;
+    }
+    const std::shared_ptr<const Entries> entries = block->load(transaction);
+    if (!entries) return false;
+    if (!block->held) keys.push_back(block->key());
+    for (const Entry& entry : *entries) {
+      if (entry.id <= scrubbed_through_ || taken >= bytes) continue;
+      nodes.push_back(entry);
+      keys.push_back(node_key(entry.id));
+      taken += entry.bytes;
+      scrubbed_through_ = entry.id;
+    }
   }
-  for (size_t taken = 0; taken < bytes && !unscrubbed_.empty(); unscrubbed_.pop_back()) {
-    const auto found = fingerprints_.find(unscrubbed_.back());
-    if (found == fingerprints_.end()) continue;
-    keys.push_back(node_key(found->first));
-    taken += found->second.bytes;
-  }
-  if (unscrubbed_.empty()) unscrubbed_.shrink_to_fit();
-  return keys;
+  return true;
 }
 
-Result<ScrubStep> NodeFile::scrub(size_t bytes) {
+Result<ScrubStep> NodeFile::scrub(size_t bytes, bool with_spare_record) {
   if (const std::lock_guard lock(mutex_); !failure_.ok()) return failure_;
   const auto [opened, file] = File::open(path_, O_RDONLY | O_DIRECT);
   // Being short of descriptors says nothing about the file, and the step can wait.
   if (opened.may_pass) return ScrubStep{.bytes_read = bytes};
   if (!opened.ok()) return fail(damaged("it can no longer be opened"));
 
-  const bool begins_pass = unscrubbed_.empty();
-  const std::vector<std::string> keys = next_keys_to_scrub(bytes);
+  const bool begins_pass = scrubbed_through_ >= scrub_until_;
+  std::vector<std::string> keys;
+  if (begins_pass) {
+    // A store that nobody writes to would otherwise be read whole at every start.
+    if (!table_->is_saved() && saves_fingerprints_of(checkpoint_)) {
+      const Status saved = commit_if_room({.blob = checkpoint_.blob}, with_spare_record).status;
+      if (!saved.ok() && saved.code != Status::kNoRoom) return saved;
+    }
+    scrubbed_through_ = kNoNode;
+    scrub_until_ = table_->highest();
+    keys = record_keys_;
+    for (const auto& [key, piece] : table_->list()) keys.push_back(key);
+  }
+  Entries nodes;
+  if (!choose_to_scrub(bytes, nodes, keys)) return fail(damaged(kBadFingerprints));
+
   RecordPieces pieces;
-  size_t sound_nodes = 0;
+  FingerprintTable::Pieces list;
+  size_t sound_values = 0;
   const auto check = [&](std::string_view key, std::string_view value) {
-    if (const NodeId id = node_of(key); id == kNoNode) {
+    if (const NodeId id = node_of(key); id != kNoNode) {
+      sound_values += Fingerprint::of(id, value) == FingerprintTable::find(nodes, id).fingerprint();
+    } else if (FingerprintTable::is_key_of_block(key)) {
+      const NodeId first = node_of(key.substr(key.size() - sizeof(NodeId)));
+      sound_values += table_->block_from(first)->matches(value);
+    } else if (FingerprintTable::is_key_of_list(key)) {
+      list.emplace(key, value);
+    } else {
       pieces.emplace(key, value);
-    } else if (Fingerprint::of(id, value) == fingerprints_.at(id)) {
-      ++sound_nodes;
     }
   };
-  ScrubStep step{.ends_pass = unscrubbed_.empty()};
+  ScrubStep step{.ends_pass = scrubbed_through_ >= scrub_until_};
   const std::string_view flaw = lmdb::audit_entries(keys, file, check, step.bytes_read);
   if (!flaw.empty()) return fail(damaged(flaw));
   const Result<Checkpoint> recorded = decode_checkpoint(join_record(pieces), "");
   if (begins_pass && (!recorded.ok() || recorded.value != checkpoint_)) {
     return fail(damaged("its record is not what was last written"));
   }
-  if (sound_nodes + pieces.size() != keys.size()) {
+  if (begins_pass && !table_->is_listed_by(list)) return fail(damaged(kBadFingerprints));
+  if (sound_values + pieces.size() + list.size() != keys.size()) {
     return fail(damaged("a node is not what was last written"));
   }
   return step;

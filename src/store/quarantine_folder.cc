@@ -172,7 +172,9 @@ class DamagedFile final : public DamagedStore {
     } else if (entry.key.size() == piece_key(0).size()) {
       if (entry.key < piece_key(kFirstSpareIndex))
         found.pieces.try_emplace(std::string(entry.key), bytes_at(place));
-    } else {
+    } else if (!FingerprintTable::is_key_of_list(entry.key) &&
+               !FingerprintTable::is_key_of_block(entry.key) &&
+               !(entry.key.empty() && FingerprintTable::is_part(piece))) {
       found.has_unreadable_nodes = true;
     }
   }

@@ -49,11 +49,13 @@ void give_pages_of(uint32_t page_bytes, const Path& path) {
 class DamagedFileTest : public testing::Test {
  protected:
   explicit DamagedFileTest(const std::string& parent = "/dev/shm/",
-                           uint32_t page_bytes = kPageBytes)
-      : rig({}, std::filesystem::exists(parent) ? parent : testing::TempDir()) {
+                           uint32_t page_bytes = kPageBytes, bool saves_fingerprints = false)
+      : rig({.least_bytes_to_save_fingerprints = 0},
+            std::filesystem::exists(parent) ? parent : testing::TempDir()) {
     rig.open(store);
     store.reset();
     give_pages_of(page_bytes, file);
+    if (saves_fingerprints) rig.disk->save_fingerprints();
     rig.open(store);
     for (uint64_t version = 1; version <= 4; ++version) {
       Changes changes{.blob = "blob " + std::to_string(version)};
@@ -103,6 +105,12 @@ class DamagedFileTest : public testing::Test {
   std::string good;
 };
 
+class EitherFileTest : public DamagedFileTest, public testing::WithParamInterface<bool> {
+ protected:
+  EitherFileTest() : DamagedFileTest("/dev/shm/", kPageBytes, GetParam()) {}
+};
+INSTANTIATE_TEST_SUITE_P(SavesFingerprints, EitherFileTest, testing::Bool());
+
 TEST_F(DamagedFileTest, TheQuarantineKeepsAStoreUntilItIsRemoved) {
   set_aside();
   rig.restart();
@@ -137,7 +145,7 @@ TEST_F(DamagedFileTest, WhatIsReadOfAStoreCanBeWrittenAsAnother) {
 }
 
 // Unless the page held the only copy of the checkpoint's record.
-TEST_F(DamagedFileTest, ALostPageCostsOnlyTheNodesThatLieInIt) {
+TEST_P(EitherFileTest, ALostPageCostsOnlyTheNodesThatLieInIt) {
   set_aside();
   size_t fallbacks = 0;
   for (size_t at = 0; at < good.size(); at += kPageBytes) {
@@ -161,7 +169,7 @@ TEST_F(DamagedFileTest, ALostPageCostsOnlyTheNodesThatLieInIt) {
   EXPECT_EQ(fallbacks, 1);
 }
 
-TEST_F(DamagedFileTest, LosingBothMetaPagesCostsNothing) {
+TEST_P(EitherFileTest, LosingBothMetaPagesCostsNothing) {
   Random random(1);
   for (uint64_t version = 5; version < 40; ++version) {
     Changes changes{.blob = "blob " + std::to_string(version)};
@@ -179,7 +187,7 @@ TEST_F(DamagedFileTest, LosingBothMetaPagesCostsNothing) {
   }
 }
 
-TEST_F(DamagedFileTest, LosingBothMetaPagesAndANodeCostsThatNode) {
+TEST_P(EitherFileTest, LosingBothMetaPagesAndANodeCostsThatNode) {
   set_aside();
   std::string bytes = good;
   bytes[good.find(nodes[NodeId{31}]->bytes()) + 100] ^= 1;
@@ -221,7 +229,7 @@ TEST_P(PageSizeTest, AWrongByteCostsOneNodeWithOrWithoutTheMetaPages) {
 INSTANTIATE_TEST_SUITE_P(Bytes, PageSizeTest, testing::Values(4096, 8192, 16384, 32768));
 
 // Each page in turn is as it was at some earlier time, as if the disk had dropped a write to it.
-TEST_F(DamagedFileTest, AnOldPageNeverPassesAnOldNodeOffAsSound) {
+TEST_P(EitherFileTest, AnOldPageNeverPassesAnOldNodeOffAsSound) {
   rig.disk->keep_spare_records();
   std::vector<std::string> earlier;
   for (uint64_t version = 5; version < 11; ++version) {
@@ -301,7 +309,7 @@ TEST_F(SpareRecordTest, DamageToEitherCopyIsFoundByAScrubAndByAStart) {
   }
 }
 
-TEST_F(DamagedFileTest, ABadByteInLmdbsOwnStructureNeverGivesAnOldNode) {
+TEST_P(EitherFileTest, ABadByteInLmdbsOwnStructureNeverGivesAnOldNode) {
   set_aside();
   Random random(1);
   std::vector<size_t> pages;
@@ -323,7 +331,7 @@ TEST_F(DamagedFileTest, ABadByteInLmdbsOwnStructureNeverGivesAnOldNode) {
   }
 }
 
-TEST_F(DamagedFileTest, AScrubFindsABadByteInAnyNodeOrInTheRecord) {
+TEST_P(EitherFileTest, AScrubFindsABadByteInAnyNodeOrInTheRecord) {
   std::vector<std::string> targets = {last.blob};
   for (uint64_t id = 2; id <= kNodes; id += 14) targets.emplace_back(nodes[NodeId{id}]->bytes());
   for (const std::string& target : targets) {
@@ -341,7 +349,7 @@ TEST_F(DamagedFileTest, AScrubFindsABadByteInAnyNodeOrInTheRecord) {
   }
 }
 
-TEST_F(DamagedFileTest, CheckpointsBetweenItsStepsNeverAlarmAScrub) {
+TEST_P(EitherFileTest, CheckpointsBetweenItsStepsNeverAlarmAScrub) {
   Random random(1);
   for (uint64_t version = 5; version < 300; ++version) {
     Changes changes{.blob = std::string(random.below(10'000), 'b')};

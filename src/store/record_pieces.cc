@@ -38,7 +38,7 @@ RecordPieces split_record(std::string_view record, bool with_spare) {
 std::string join_record(const RecordPieces& pieces) {
   std::string record = join_first_copy(pieces);
   // A newer program may keep its spare in another way. The caller refuses that program's record.
-  if (unseal(record, "").status.code == Status::kFatal) return record;
+  if (unseal(record, "", kVersionWithFingerprints).status.code == Status::kFatal) return record;
   const bool has_spare = pieces.contains(piece_key(kFirstSpareIndex));
   if (has_spare && join_spare_copy(pieces) != record) return {};
   return pieces.size() == split_record(record, has_spare).size() ? record : "";

@@ -60,7 +60,7 @@ class ThreadedStores::Slot {
       created.status = waiting_for_room(created.status);
       return created;
     }
-    auto opened = std::make_shared<NodeFile>(path_, settings_);
+    auto opened = std::make_shared<NodeFile>(path_, settings_, &stores_.saves_fingerprints_);
     Result<Checkpoint> checkpoint = opened->open();
     replace(std::move(opened));
     return checkpoint;
@@ -68,7 +68,7 @@ class ThreadedStores::Slot {
 
   // If it could not be created, its first commit says so.
   std::shared_ptr<NodeFile> begin_draft() const {
-    auto draft = std::make_shared<NodeFile>(path_, settings_);
+    auto draft = std::make_shared<NodeFile>(path_, settings_, &stores_.saves_fingerprints_);
     draft->create(draft_path_);
     return draft;
   }
@@ -274,7 +274,10 @@ class ThreadedStores::Store final : public NodeStore {
   tree::NodeRef read_at_once(NodeId id) override { return slot_->read_at_once(id); }
 
   void scrub(size_t bytes, Done<Result<ScrubStep>> done) override {
-    write(make_task([slot = slot_, bytes] { return slot->file()->scrub(bytes); }, std::move(done)));
+    auto work = [slot = slot_, &stores = stores_, bytes] {
+      return slot->file()->scrub(bytes, stores.keeps_spare_records());
+    };
+    write(make_task(std::move(work), std::move(done)));
   }
 
   void checkpoint(Changes changes, Done<Result<Checkpoint>> done) override {

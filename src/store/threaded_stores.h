@@ -29,6 +29,7 @@ class ThreadedStores {
   std::unique_ptr<NodeStore> open(GroupId group, Done<Result<Checkpoint>> done);
   void destroy(GroupId group, Done<Status> done);
   void keep_spare_records() { keeps_spare_records_ = true; }
+  void save_fingerprints() { saves_fingerprints_ = true; }
   // Any thread may ask.
   bool keeps_spare_records() const { return keeps_spare_records_; }
 
@@ -47,6 +48,7 @@ class ThreadedStores {
   const CompletionQueue& completion_queue_;
   const DirectorySettings settings_;
   std::atomic<bool> keeps_spare_records_ = false;
+  std::atomic<bool> saves_fingerprints_ = false;
   Workers readers_;
   Workers writers_;
 };

@@ -95,6 +95,7 @@ void add_flags(CLI::App& app, Options& options) {
       {"drop-intents-in-move", Bug::kDropIntentsInMove},
       {"unseal-for-retired-target", Bug::kUnsealForRetiredTarget},
       {"close-with-keys", Bug::kCloseWithKeys},
+      {"trust-saved-fingerprints", Bug::kTrustSavedFingerprints},
       {"read-past-intents", Bug::kReadPastIntents},
       {"drop-resolved-changes", Bug::kDropResolvedChanges},
       {"drop-subscriptions-in-move", Bug::kDropSubscriptionsInMove},

@@ -15,6 +15,7 @@ int main(int argc, char** argv) {
       {"complete-marks-past-pins", Bug::kCompleteMarksPastPins},
       {"count-ttl-from-group-time", Bug::kCountTtlFromGroupTime},
       {"close-with-keys", Bug::kCloseWithKeys},
+      {"trust-saved-fingerprints", Bug::kTrustSavedFingerprints},
       {"drop-subscriptions-in-move", Bug::kDropSubscriptionsInMove},
       {"mark-before-scan-ends", Bug::kMarkBeforeScanEnds},
       {"log-mark-late", Bug::kLogMarkLate},
