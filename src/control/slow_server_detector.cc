@@ -112,7 +112,10 @@ Duration SlowServerDetector::measure_wait(Instant due, Instant last_turn, Instan
   const double cpu_seconds = settings_.cpu_seconds();
   const double used = cpu_seconds - std::exchange(cpu_seconds_, cpu_seconds);
   const double passed = (now - std::exchange(ticked_at_, now)) / 1.0s;
-  if (used >= kSaturatedShare * passed) saturated_until_tick_ = ticks_ + kSaturatedTicks;
+  // A process also uses a whole core by spinning between its turns (net/spinner.h).
+  if (used >= kSaturatedShare * passed && transport_.meter().signal().busy >= kSaturatedShare) {
+    saturated_until_tick_ = ticks_ + kSaturatedTicks;
+  }
   const Duration sync_time = host_.take_sync_time();
   transport_.meter().note_surroundings(std::max(host_.wait_for_disk(now), sync_time), remoteness_);
   // A busy process may itself have caused any delay since the last turn. And the disk is given

@@ -29,7 +29,7 @@ class SlowServerDetector {
   Duration delay() const { return delay_; }
   // Whether those waits last for seconds, as for a disk that hangs.
   bool is_stuck() const;
-  // Whether `server`, which may be this one or a peer, has lately used all of a core.
+  // Whether `server`, which may be this one or a peer, has lately had no time to spare.
   bool is_saturated(PeerId server) const;
   // Whether this server is slow, and `server` should lead in its place.
   bool should_take_over(PeerId server) const;
