@@ -153,12 +153,12 @@ void replace_slow_relays(Chosen& relays, Servers servers, const SlowMachines& is
     relays = std::move(changed);
 }
 
-// In each gap, a relay sends and receives a packet for each of its clients and each gathered home.
+// In each gap, a relay sends and receives a packet for each of its clients and each home.
 // It can time only the part of their cost that is inside its process, hence the bound on all
 // packets.
-Duration choose_gap(const Chosen& relays, Servers servers, Demand demand,
+Duration gap_needed(const Chosen& relays, size_t homes, Demand demand,
                     const TopologySettings& settings) {
-  const size_t links = demand.clients / relays.size() + servers.size() / kServersPerLeader;
+  const size_t links = demand.clients / relays.size() + homes;
   const double packets = 2 * static_cast<double>(links);
   const double allowed_per_s = kShareOfBearablePackets *
                                static_cast<double>(settings.bearable_packets_per_s) /
@@ -167,7 +167,7 @@ Duration choose_gap(const Chosen& relays, Servers servers, Demand demand,
       packets * std::max<std::chrono::duration<double>>(
                     1s / allowed_per_s,
                     median_of(relays, &TopologyServer::packet_cost) / kShareOfTimeForPackets);
-  return std::clamp(std::lround(gap / kGapStep) * kGapStep, kShortestGap, kLongestGap);
+  return std::lround(gap / kGapStep) * kGapStep;
 }
 
 // Leaders are gathered while packets are what the servers are short of, and spread while cores are.
@@ -235,7 +235,9 @@ pb::Topology choose_topology(const pb::Topology& current, Servers servers, Deman
   Duration gap{};
   if (!relays.empty()) {
     gap = 1us * current.gap_us();
-    const Duration best = choose_gap(relays, servers, demand, settings);
+    const Duration best =
+        std::clamp(gap_needed(relays, servers.size() / kServersPerLeader, demand, settings),
+                   kShortestGap, kLongestGap);
     const bool is_far_off = 3 * std::chrono::abs(best - gap) > std::max(best, gap);
     if (gap == 0ns || std::ssize(relays) != current.relays_size() || (is_settled && is_far_off)) {
       gap = best;
@@ -245,7 +247,10 @@ pb::Topology choose_topology(const pb::Topology& current, Servers servers, Deman
   next.clear_relays();
   for (const TopologyServer* relay : relays) next.add_relays(raw(relay->id));
   next.set_gap_us(fixed.has_gap_us() ? fixed.gap_us() : gap / 1us);
+  // Spread leaders have three times the links, whose packets no gap may be able to make bearable.
   const bool gathers = !relays.empty() && (current.relays().empty() ||
+                                           gap_needed(relays, servers.size() - relays.size(),
+                                                      demand, settings) > kLongestGap ||
                                            has_cores_to_gather(current, servers, is_settled));
   next.set_gather_leaders(fixed.has_gather_leaders() ? fixed.gather_leaders() : gathers);
   return next;

@@ -54,7 +54,7 @@ class TopologyTest : public ::testing::Test {
     callers.set_packets_per_s(callers.operations_per_s());
     report.mutable_signal()->set_network_us(id == delayed ? 15'000 : delay_us);
     report.set_stolen(id == robbed ? 0.35F : 0.1F);
-    report.mutable_signal()->add_cost_ns(17'000);
+    report.mutable_signal()->add_cost_ns(packet_ns);
     return report;
   }
 
@@ -93,6 +93,7 @@ class TopologyTest : public ::testing::Test {
   uint32_t clients = 0;
   uint32_t rate = 0;
   uint32_t delay_us = 0;
+  uint32_t packet_ns = 17'000;
   uint32_t leaders_busy = 0;
   int reporting = 120;
   PeerId silent = kNobody;
@@ -199,8 +200,17 @@ TEST_F(TopologyTest, RelaysThatAreShortOfTimeGetCompany) {
   EXPECT_EQ(topology().relays_size(), 22) << "near enough to 20";
 }
 
-TEST_F(TopologyTest, LeadersAreSpreadWhileTheyAreShortOfCores) {
+TEST_F(TopologyTest, LeadersStayGatheredIfMoreLinksCouldNotBeBorne) {
   surge();
+  leaders_busy = 400;
+  EXPECT_EQ(run_for(20s), 0);
+}
+
+TEST_F(TopologyTest, OtherwiseLeadersAreSpreadWhileTheyAreShortOfCores) {
+  surge();
+  packet_ns = 5000;
+  settings.topology.bearable_packets_per_s *= 3;
+  planner = std::make_unique<TopologyPlanner>(settings, random, now);
   for (const auto& [busy, is_gathered] :
        {std::pair(230, true), {400, false}, {230, false}, {100, true}}) {
     leaders_busy = busy;
