@@ -16,11 +16,14 @@ using Chosen = std::vector<const TopologyServer*>;
 // In a virtual network most of a packet's cost is outside the process, and shows only as delay.
 constexpr Duration kTellingDelay = 2ms;
 
+constexpr float kFullShare = 0.85F;
+
 // Much of a relay's time goes on its links to the homes, which more relays would not share. So they
 // need company only above both of the first shares of their time. They are too many below the last.
-constexpr float kMostBusy = 0.85F;
-constexpr float kMostWork = 0.35F;
-constexpr float kLittleWork = 0.2F;
+// A relay is never full, since it gets fewer packets as it falls behind.
+constexpr float kMostBusy = 0.6F;
+constexpr float kMostWork = 0.3F;
+constexpr float kLittleWork = 0.15F;
 
 // A machine is slow if its host takes this much of its time, beyond twice the usual share.
 constexpr float kTellingTheft = 0.12F;
@@ -209,7 +212,7 @@ bool is_short_of_packets(const TopologyServer& server, size_t cluster_size,
                          const TopologySettings& settings) {
   const uint64_t packets = server.callers.packets_per_s();
   // A full server gets no more packets, however many its clients would send.
-  const bool is_full = std::ranges::min(server.latest_busy) > kMostBusy;
+  const bool is_full = std::ranges::min(server.latest_busy) > kFullShare;
   return packets >= settings.many_packets_per_s &&
          (is_full || server.delay >= kTellingDelay ||
           packets * cluster_size >= settings.bearable_packets_per_s);

@@ -189,9 +189,9 @@ TEST_F(TopologyTest, ASlowRelayIsToldToSendItsClientsAwayLongBeforeItIsReplaced)
 
 TEST_F(TopologyTest, RelaysThatAreShortOfTimeGetCompany) {
   surge();
-  rate = 4'200'000;
-  EXPECT_EQ(run_for(30s), 0) << "70% busy";
-  rate = 6'500'000;
+  rate = 3'000'000;
+  EXPECT_EQ(run_for(30s), 0) << "50% busy";
+  rate = 4'800'000;
   EXPECT_EQ(run_for(2s), 1);
   EXPECT_EQ(run_for(30s), 0);
   EXPECT_EQ(topology().relays_size(), 30);
