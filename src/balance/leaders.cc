@@ -16,6 +16,8 @@ namespace {
 constexpr float kTellingTheft = 0.15F;
 // A busy neighbour slows a leader about as much as that, and is slowed as much in turn.
 constexpr int kWeightOfNeighbour = 2;
+// A relay brings its machine twice the packets of a server that leads all of its groups.
+constexpr int kWeightOfRelay = 2;
 
 // Counts the groups that each server and each machine is to lead.
 class Leads {
@@ -30,11 +32,10 @@ class Leads {
       add(group.members(0), 1);
       for (const uint64_t member : group.members()) servers_[member].replicas++;
     }
-    // A relay is as much work for its machine as a server that leads all of its groups.
     for (const uint64_t relay : directory.topology().relays()) {
       Server& server = servers_[relay];
       server.is_relay = true;
-      by_machine_[server.machine] += server.replicas;
+      by_machine_[server.machine] += kWeightOfRelay * server.replicas;
     }
     for (const auto& [id, share] : stolen) {
       Server& server = servers_[raw(id)];
