@@ -58,8 +58,9 @@ bool Meter::end_turn(Instant now, LoopTimes loop) {
   squared_turns_s_ += seconds(turn) * seconds(turn);
   const bool ends_round = now - round_began_ >= kRound;
   if (ends_round) end_round(now, loop);
-  signal_.congested = std::min(turn, std::exchange(last_turn_, turn)) > kLongTurn ||
-                      signal_.late + signal_.network > kBearableOutside;
+  signal_.congested =
+      std::min(turn, std::exchange(last_turn_, turn)) > kLongTurn + std::min(2 * gap_, kLongTurn) ||
+      signal_.late + signal_.network > kBearableOutside;
   return ends_round;
 }
 

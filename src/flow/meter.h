@@ -31,6 +31,8 @@ class Meter {
 
   // Call this once in each turn, when its work is done. Returns whether that ended a round.
   bool end_turn(Instant now, LoopTimes loop);
+  // Where links keep a gap (batching.h), calls take longer anyway, and a longer queue is borne.
+  void set_gap(Duration gap) { gap_ = gap; }
   void note_packet() { kinds_[Work::kPacket].count++; }
   // A round trip to some peer took this much longer than both processes can explain (path.h).
   void note_unexplained_delay(Duration delay) { delays_[delay_count_++ % delays_.size()] = delay; }
@@ -69,6 +71,7 @@ class Meter {
   LoopTimes loop_at_round_;
   Duration busy_at_turn_{};
   Duration last_turn_{};
+  Duration gap_{};
   // In this round: the time spent on messages, and the sum of the squares of the turns' lengths.
   Duration worked_{};
   double squared_turns_s_ = 0;

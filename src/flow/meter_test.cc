@@ -120,6 +120,11 @@ TEST(Meter, CallsOnlyAStandingQueueCongestion) {
   EXPECT_FALSE(is_congested_after(12ms));
   EXPECT_TRUE(is_congested_after(12ms));
   EXPECT_FALSE(is_congested_after(1ms));
+
+  loop.meter.set_gap(5ms);
+  EXPECT_FALSE(is_congested_after(19ms));
+  EXPECT_FALSE(is_congested_after(21ms));
+  EXPECT_TRUE(is_congested_after(21ms));
 }
 
 TEST(Signal, IsWithinBoundsWhateverAPeerStates) {

@@ -207,6 +207,7 @@ Duration Transport::gap_to(const Peer& peer) const { return std::max(gap_, peer.
 
 void Transport::set_cluster_gap(Duration gap) {
   cluster_gap_ = gap;
+  meter_.set_gap(gap);
   gap_ = address_.empty() ? std::max(gap, flow::gap_needed_by_client(meter_.signal())) : gap;
   network_.set_pace(flow::turn_for(gap_));
 }
