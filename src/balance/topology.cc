@@ -91,7 +91,7 @@ size_t count_relays(const Chosen& relays, size_t listed, Servers servers, Demand
   } else if (stillness == Stillness::kSettled && work < kLittleWork && listed > least + least / 8) {
     wanted -= (listed + 3) / 4;
   }
-  return std::max(std::min(wanted, machines.size() * 2 / 3), least);
+  return std::max(std::min(wanted, machines.size() / 2), least);
 }
 
 // Tells the machines that lose much more time than is usual. Relaying itself makes a machine
