@@ -47,6 +47,21 @@ the cost of a hop and of older copies for each level; at 486 messages a second i
   Sending differences needs a history of versions on every server, and was left.
 - **Greetings after a change** go to a logarithmic number of neighbours: 9 to 15 a second.
 
+## Real processes
+
+One run of each size, on one busy machine, with the disks in memory and one client making 500 calls a second. A zone was killed, and started again about 15 s later, so nothing was repaired.
+Every cluster served again within 2 s of the kill, and was healthy within 2 s of the last restart. Pairs are the median server / the largest.
+
+| Servers | 30 | 120 | 500 |
+|---|---|---|---|
+| TCP segments a second, for each server | 172 | 133 | 132 |
+| CPU, in per cent | 1 / 8 | 1 / 9 | 1 / 12 |
+| Sockets | 21 / 34 | 36 / 126 | 58 / 510 |
+| Memory, in MiB | 8 / 19 | 9 / 26 | 11 / 48 |
+| The stored directory, in kB | 5 | 21 | 86 |
+
+Two things grow with the cluster, and not with its square root: the directory, and the sockets of the busiest server, presumably the one to which all the others report.
+
 ## What would break first
 
 By reasoning, not measured.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -164,6 +165,19 @@ Result<File> take_lock(const Path& directory) {
                             directory.string())};
 }
 
+// A larger sector would hold confirmed blocks of the log too, which a torn write could then spoil.
+Status check_sectors(const File& file, const Path& directory) {
+  struct statx about {};
+  if (::statx(file.descriptor(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &about) != 0 ||
+      about.stx_dio_offset_align <= kBlockBytes) {
+    return {};
+  }
+  return {Status::kFatal,
+          fmt::format(
+              "{} is on a disk with sectors of {} bytes; choose one whose sectors have at most {}.",
+              directory.string(), about.stx_dio_offset_align, kBlockBytes)};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Disk>> open_directory(const Path& path, Post post,
@@ -174,6 +188,7 @@ Result<std::unique_ptr<Disk>> open_directory(const Path& path, Post post,
   if (Status status = make_folder(root); !status.ok()) return status;
   Result<File> lock = take_lock(root);
   if (!lock.ok()) return lock.status;
+  if (Status status = check_sectors(lock.value, root); !status.ok()) return status;
 
   if (Status status = QuarantineFolder::settle(root); !status.ok()) return status;
   for (const Path& folder : {root / kLogFolder, root / kNodesFolder, root}) {
