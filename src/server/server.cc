@@ -191,6 +191,7 @@ void Server::admit(const Source& source, pb::Continuation& continuation, bool ba
   }
   if (!walk::is_well_formed(continuation)) return walker.refuse(continuation, pb::Reply::MALFORMED);
   if (source.prefixes != nullptr && refuse_if_forbidden(source, continuation)) return;
+  if (bulk_lane_.take(continuation)) return;
   if (!is_counted_on_arrival(continuation)) return walker.arrive(continuation);
   const flow::Timing timing(transport_.meter(), walk::changes_state(continuation)
                                                     ? flow::Work::kWrite
@@ -230,6 +231,8 @@ Instant Server::run_due_work() {
   take_witnessed_replies();
   salvage_.turn();
   Instant wake = control_plane_.turn();
+  const auto run = [this](pb::Continuation& bulk) { homes_.walker().arrive(bulk); };
+  wake = std::min(wake, bulk_lane_.turn(working.began(), run));
   wake = std::min(wake, homes_.turn());
   return std::min(wake, replicas_.flush());
 }

@@ -18,6 +18,7 @@
 #include "net/transport.h"
 #include "replica/host.h"
 #include "server/access_log.h"
+#include "server/bulk_lane.h"
 #include "store/disk.h"
 #include "walk/walker.h"
 
@@ -113,6 +114,7 @@ class Server final : public Process {
   net::PriorityAdmission operation_admission_;
   net::ControlAdmission control_admission_;
   AccessLog access_log_;
+  BulkLane bulk_lane_;
 };
 
 }  // namespace roamtree::server
