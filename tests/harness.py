@@ -56,6 +56,17 @@ def wait_until(condition):
     return result
 
 
+def pause_when(process, condition):
+    """Runs the process only for moments between looks, so a slow look does not let it finish."""
+    def holds():
+        process.send_signal(signal.SIGCONT)
+        time.sleep(0.005)
+        process.send_signal(signal.SIGSTOP)
+        return condition()
+
+    wait_until(holds)
+
+
 @contextlib.contextmanager
 def in_background(jobs):
     """Runs each job(stop) on a thread, and yields their futures. At the end, none may have failed."""
@@ -88,14 +99,14 @@ def free_ports(count):
     """The first of so many in a row, below those that the kernel lends to outgoing connections."""
     while True:
         first = random.SystemRandom().randrange(20000, 32000)
-        try:
-            for port in range(first, first + count):
-                _claims.append(socket.socket(socket.AF_UNIX))
-                _claims[-1].bind(f"\0roamtree-test-port-{port}")
+        with contextlib.suppress(OSError), contextlib.ExitStack() as undo:
+            claims = [undo.enter_context(socket.socket(socket.AF_UNIX)) for _ in range(count)]
+            for port, claim in enumerate(claims, first):
+                claim.bind(f"\0roamtree-test-port-{port}")
                 socket.create_server(("127.0.0.1", port)).close()
+            undo.pop_all()
+            _claims.extend(claims)
             return first
-        except OSError:
-            continue
 
 
 def request_id(age_s=0):

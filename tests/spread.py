@@ -11,7 +11,7 @@ FILLER = "v" * 60
 def fill(cluster):
     """Stores the keys 00000 to 05999, and waits until at least three groups share them."""
     cluster("load", "-", *PATIENTLY, stdin=lines((b"%05d" % row, FILLER.encode()) for row in range(ROWS)))
-    wait_until(lambda: len(by_group(cluster, "")) >= 3)
+    apart(cluster, "")
 
 
 def group_of(cluster, absent_key):
@@ -28,8 +28,11 @@ def by_group(cluster, key):
 
 def apart(cluster, key):
     """Three prefixes, in order, which end in `key` and lie in different groups."""
-    first, second, third, *_ = by_group(cluster, key).values()
-    return first, second, third
+    def three():
+        prefixes = tuple(by_group(cluster, key).values())
+        return len(prefixes) >= 3 and prefixes[:3]
+
+    return wait_until(three)
 
 
 def text_of(*rows):

@@ -6,7 +6,7 @@ import time
 
 import pytest
 from harness import (BAD_INPUT, BUILD, DONE, NO, PATIENTLY, REFUSED, ROOT, TIMEOUT_S, UNKNOWN,
-                     assert_one_sentence, lines, request_id, roamtree, wait_until)
+                     assert_one_sentence, lines, pause_when, request_id, roamtree, wait_until)
 from instants import following, instants_in
 from test_disk_faults import mount_small_disk  # noqa: F401
 from test_tutorial import blocks, new_shell, run
@@ -141,8 +141,8 @@ def test_a_takeover_finishes_the_instant_in_which_the_feeder_died(new_cluster, t
         shutil.copytree(folder, stale, ignore=shutil.ignore_patterns("instant.*"))
         main("load", "-", *PATIENTLY, stdin=lines((b"%06d" % n, b"v" * 200) for n in range(200_000)))
         follower.catch_up()
-    with following("restore", folder, standby):
-        wait_until(lambda: standby("scan", "--limit", 1).stdout)
+    with following("restore", folder, standby) as feeder:
+        pause_when(feeder.process, lambda: standby("scan", "--limit", 1).stdout)
     standby("get", "199999", expect=NO)
     assert_one_sentence(standby("restore", stale, expect=BAD_INPUT), "lacks")
     standby("restore", folder, *PATIENTLY)

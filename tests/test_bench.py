@@ -58,14 +58,14 @@ def test_holds_with_request_ids_are_made_and_checked(new_cluster, tmp_path):
     finish(start(cluster, "count", index))
 
 
-def test_behind_a_relay_a_client_sleeps_about_twice_in_a_gap(new_cluster):
+def test_behind_a_relay_a_client_sleeps_about_twice_in_a_gap(new_cluster, tmp_path):
     cluster, index, gap_ms, seconds = new_cluster(), ["--workload", "onsale"], 5, 4
     finish(start(cluster, "load", index))
     cluster("topology", "--relays", "1", "--gap-ms", str(gap_ms))
-    run = start(cluster, "run", index, "--clients", 1, "--rate", 5000, "--seconds", seconds + 2,
-                "--warmup", 1, "--policy", "route")
+    run = start(cluster, "run", index, "--clients", 1, "--rate", 5000, "--seconds", TIMEOUT_S,
+                "--warmup", 1, "--policy", "route", "--stop-file", tmp_path / "stop")
     time.sleep(2)
-    client = Path(f"/proc/{run.pid}/task/{run.pid}/children").read_text().strip()
+    client = wait_until(Path(f"/proc/{run.pid}/task/{run.pid}/children").read_text).strip()
 
     def sleeps():
         status = Path(f"/proc/{client}/status").read_text()
@@ -74,6 +74,7 @@ def test_behind_a_relay_a_client_sleeps_about_twice_in_a_gap(new_cluster):
     began, before = time.monotonic(), sleeps()
     time.sleep(seconds)
     slept, gaps = sleeps() - before, (time.monotonic() - began) * 1000 / gap_ms
+    (tmp_path / "stop").touch()
     assert finish(run)["errors"] == 0
     assert slept < 3 * gaps
 

@@ -48,10 +48,12 @@ def test_the_metrics_count_each_kind(new_cluster, key):
     cluster = new_cluster(3, *SMALL_NODES)
     fill(cluster)
     a, b, _ = apart(cluster, key)
+    # Keys are still moving, so any two may come to share a group.
+    everywhere = text_of(*(("add", f"{row:05}/{key}", 1) for row in range(0, ROWS, 500)))
     pages = [server["page"] for server in cluster.servers]
     for metrics, command, stdin in [
         (["atomics"], ["add", a, 1], ""),
-        (["spanning_attempts", "prepares"], ["atomic", "-"], text_of(("add", a, 1), ("add", b, 1))),
+        (["spanning_attempts", "prepares"], ["atomic", "-"], everywhere),
         (["claim_visits"], ["claim", "-", 1, "x"], text_of((a, 1, 2))),
         (["take_visits"], ["take", "--from", a, "--to", b], ""),
         (["counts"], ["count"], ""),

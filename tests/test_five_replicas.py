@@ -4,7 +4,7 @@ import shutil
 import time
 
 import pytest
-from harness import BAD_INPUT, PATIENTLY
+from harness import BAD_INPUT, PATIENTLY, wait_until
 from load import under_load
 
 FIVE = ("--replicas", 5)
@@ -99,7 +99,8 @@ def test_up_keeps_or_changes_the_number(new_cluster, flags):
 def test_up_adds_the_servers_that_five_replicas_need(new_cluster):
     cluster = new_cluster()
     cluster.up(*FIVE)
-    assert {group["healthy_replicas"] for group in cluster.status()["groups"]} == {5}
+    assert {len(group["members"]) for group in cluster.status()["groups"]} == {5}
+    wait_until(lambda: {group["healthy_replicas"] for group in cluster.status()["groups"]} == {5})
 
 
 def test_numbers_that_cannot_be_had_are_refused(cluster):

@@ -6,7 +6,7 @@ import time
 
 import pytest
 from harness import (BAD_INPUT, NO, PATIENTLY, ROAMTREE, TIMEOUT_S, assert_one_sentence, lines,
-                     wait_until)
+                     pause_when, wait_until)
 
 MANY = [(b"%05d" % n, b"v" * 4000) for n in range(10_000)]
 
@@ -18,9 +18,14 @@ def range_of(key):
 @pytest.fixture
 def saved(cluster, key, tmp_path):
     """A backup of a sale and of a hold that has since ended. The index holds neither."""
+    def is_saved_while_held():
+        cluster("put", key + "hold", "ann", "--ttl", 3)
+        (tmp_path / "backup").unlink(missing_ok=True)
+        cluster("backup", tmp_path / "backup", *range_of(key))
+        return cluster("get", key + "hold", expect=None).stdout
+
     cluster("put", key + "sale", "bob")
-    cluster("put", key + "hold", "ann", "--ttl", 3)
-    cluster("backup", tmp_path / "backup", *range_of(key))
+    wait_until(is_saved_while_held)
     cluster("delete", key + "sale")
     wait_until(lambda: cluster("get", key + "hold", expect=None).returncode == NO)
     return tmp_path / "backup"
@@ -64,11 +69,7 @@ def halted(new_cluster, tmp_path):
     old("backup", tmp_path / "backup", *PATIENTLY)
     words = [ROAMTREE, "restore", tmp_path / "backup", "--cluster", new.addresses, "--timeout", str(TIMEOUT_S)]
     with subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as job:
-        job.send_signal(signal.SIGSTOP)
-        while not new("scan", "--limit", 1).stdout:
-            job.send_signal(signal.SIGCONT)
-            time.sleep(0.005)
-            job.send_signal(signal.SIGSTOP)
+        pause_when(job, lambda: new("scan", "--limit", 1).stdout)
         new("get", "09999", expect=NO)
         yield new, job
         job.kill()

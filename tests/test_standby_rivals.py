@@ -3,7 +3,8 @@
 import signal
 
 import pytest
-from harness import BAD_INPUT, DONE, NO, PATIENTLY, TIMEOUT_S, assert_one_sentence, lines, wait_until
+from harness import (BAD_INPUT, DONE, NO, PATIENTLY, TIMEOUT_S, assert_one_sentence, lines,
+                     pause_when, wait_until)
 from instants import following
 
 ROWS = 200_000
@@ -24,9 +25,7 @@ def test_a_feeder_that_wakes_after_its_successor_changes_nothing(new_cluster, tm
         load_rows(main)
         main("delete", "seat")
         follower.catch_up()
-        feeder.process.send_signal(signal.SIGCONT)
-        wait_until(lambda: standby("scan", "--to", "1", "--limit", 1).stdout)
-        feeder.process.send_signal(signal.SIGSTOP)
+        pause_when(feeder.process, lambda: standby("scan", "--to", "1", "--limit", 1).stdout)
         standby("get", LAST_KEY, expect=NO)
 
         if successor != "feeder":
@@ -112,8 +111,8 @@ def test_a_takeover_during_the_first_restore_reaches_the_last_instant(new_cluste
     main, standby = new_cluster(), new_cluster()
     load_rows(main)
     with following("backup", tmp_path, main) as follower:
-        with following("restore", tmp_path, standby):
-            wait_until(lambda: standby("scan", "--limit", 1).stdout)
+        with following("restore", tmp_path, standby) as feeder:
+            pause_when(feeder.process, lambda: standby("scan", "--limit", 1).stdout)
         standby("get", LAST_KEY, expect=NO)
         main("put", "seat", "sold")
         follower.catch_up()

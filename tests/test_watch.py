@@ -108,7 +108,7 @@ def test_a_token_resumes_exactly(cluster, key):
     for bounds in within(key), ():
         with watching(cluster, *bounds, "--resume", first.token) as second:
             assert second.batch() == []
-            assert second.batch() == [("put", key, "missed")]
+            assert second.until("put", key, "missed") == [("put", key, "missed")]
 
 
 def test_bad_input(cluster, spread, key):
@@ -226,7 +226,8 @@ def test_whole_instants_never_show_half_a_transfer(spread, key):
         writer.join()
 
 
-def test_the_manuals_commands_print_what_it_shows(cluster):
+def test_the_manuals_commands_print_what_it_shows(new_cluster):
+    cluster = new_cluster()
     shown, typed = blocks("console", MANUAL)
     command, *expected = shown.splitlines()
     with watching(cluster, *command.split()[3:]) as watcher:
@@ -237,12 +238,15 @@ def test_the_manuals_commands_print_what_it_shows(cluster):
         assert watcher.until(*changes[-1]) == changes
 
 
-def test_the_manuals_program_keeps_a_copy(cluster):
+def test_the_manuals_program_keeps_a_copy(new_cluster):
+    cluster = new_cluster()
     cluster("put", "event8/seat1", "alice")
     with subprocess.Popen([sys.executable, "-u", "-c", *blocks("python", MANUAL)], stdout=subprocess.PIPE,
                           env={**WITH_PACKAGE, "ROAMTREE_CLUSTER": cluster.addresses}, text=True) as program:
         try:
-            counts = (int(re.match(r"\d+", line)[0]) for line in program.stdout)
+            # It also prints when a call has ended with no change.
+            counts = (count for count, _ in itertools.groupby(
+                int(re.match(r"\d+", line)[0]) for line in program.stdout))
             assert next(counts) == 1
             cluster("put", "event8/seat2", "bob")
             assert next(counts) == 2
@@ -256,7 +260,7 @@ def test_read_only_credentials_will_do(locked, key):
     with watching(locked.cluster, *within(key), credentials=locked.certs / "read-only") as watcher:
         watcher.batch()
         locked.cluster("put", key, "seen")
-        assert watcher.batch() == [("put", key, "seen")]
+        assert watcher.until("put", key, "seen") == [("put", key, "seen")]
 
 
 def test_the_benchmarks_watchers_see_every_timed_write(new_cluster):
