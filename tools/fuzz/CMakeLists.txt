@@ -2,7 +2,7 @@
 #   cmake -G Ninja -B build/fuzz -DCMAKE_CXX_COMPILER=clang++-16 -DROAMTREE_FUZZ=ON \
 #         -DROAMTREE_SANITIZE=address,undefined
 #   ninja -C build/fuzz fuzzers && build/fuzz/tools/fuzz/node_fuzz -max_total_time=600
-# `ctest -R _fuzz` gives each a short run.
+# `ctest -R _fuzz` gives each a short run, always from the same seed.
 if(NOT ROAMTREE_FUZZ)
   return()
 endif()
@@ -15,7 +15,7 @@ function(roamtree_fuzzer name)
   target_link_libraries(${name}_fuzz ${ARGN})
   target_link_options(${name}_fuzz PRIVATE -fsanitize=fuzzer)
   add_dependencies(fuzzers ${name}_fuzz)
-  add_test(NAME ${name}_fuzz COMMAND ${name}_fuzz -max_total_time=10 -len_control=0)
+  add_test(NAME ${name}_fuzz COMMAND ${name}_fuzz -seed=1 -max_total_time=10 -len_control=0)
 endfunction()
 
 roamtree_fuzzer(frame roamtree_net)

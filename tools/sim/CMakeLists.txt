@@ -8,7 +8,7 @@ endif()
 roamtree_layer(sim USES roamtree_world roamtree_server roamtree_admin roamtree_simulated_disk
                         roamtree_backup roamtree_check absl::failure_signal_handler absl::symbolize CLI11::CLI11
                         nlohmann_json::nlohmann_json
-               TEST_SHARDS 24)
+               TEST_SHARDS 48)
 roamtree_program(roamtree-sim sim)
 
 if(ROAMTREE_TESTS)
