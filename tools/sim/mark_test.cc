@@ -71,6 +71,17 @@ TEST_F(MarkStory, IsMadeOnlyWhenSomebodyAsks) {
   EXPECT_NEAR(cluster.status().last_instant_age.value_or(0s) / 1.0s, 5, 0.5);
 }
 
+TEST_F(MarkStory, LostNewsIsRepeatedAsSoonAfterMarksThatFailed) {
+  Trap& news = hold_news_for(groups[0]);
+  const Taken& mark = begin_mark();
+  ASSERT_TRUE(cluster.wait_until([&] { return standing_of(groups[1]).last() == 3; }));
+  news.disarm();
+  const Instant mended_at = cluster.now();
+  ASSERT_TRUE(cluster.wait_until([&] { return standing_of(groups[0]).last() == 3; }));
+  EXPECT_LT(cluster.now() - mended_at, 250ms);
+  EXPECT_EQ(end_mark(mark).number, 3);
+}
+
 TEST_F(MarkStory, AWriteAfterTheFlipFollowsTheCut) {
   Trap& news = hold_news_for(groups[0]);
   const Taken& taken = begin_mark();

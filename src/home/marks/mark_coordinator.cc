@@ -21,7 +21,8 @@ constexpr Duration kLeastPatience = 200ms;
 constexpr Duration kMostPatience = 800ms;
 // A stage is given up after this many times the patience. That spans an election.
 constexpr int kPatiencesPerStage = 5;
-constexpr int kSendingsPerPatience = 2;
+// This does not grow with the patience, or lost messages would make each mark slower than the last.
+constexpr Duration kRepeatInterval = 100ms;
 // It has four keys.
 constexpr size_t kMostStandbyChangeBytes = 5 * kMaxKeyBytes;
 // Any more are dropped, and their clients ask again.
@@ -187,7 +188,7 @@ void MarkCoordinator::send(Mark& mark, Instant now) {
     arm.set_patience_ms(patience_ / 1ms);
   }
   mark.repeats++;
-  mark.send_at = now + patience_ / kSendingsPerPatience;
+  mark.send_at = now + kRepeatInterval;
 }
 
 void MarkCoordinator::tell(GroupId group, uint64_t mark, size_t repeats) {
