@@ -77,7 +77,7 @@ There were no errors. At 400,000, seed 1 now has one second whose p99 is over th
 - **Stale reads: none found.** A home was frozen during a transfer, at steps of a change of members, at the promotion of a demoted member, until repair had replaced it, while its keys moved away,
   and while a follower that could reach only it restarted, with its disk or without. Lookups under three policies and two conditional writes then reached it first. All 140 histories were right. On 2d7bd97, 43 of 56 were wrong.
 - **By reading.** Stamps rise within a term whatever the clock does, and a follower forgets them with the term. No write gets a result, or a *no*, without the log. A stale report, or answer to a stopping server or a rescue, is no worse than a delayed one.
-  An empty replica that hears "I lead" does not wait for the servers that its directory names. That could matter only with a replaced machine that had been one of two voters, and a second lost disk, which [is not promised](../docs/guarantees.md#a-machine-that-was-replaced-at-its-address). It was not run.
+  An empty replica that hears "I lead" does not wait for the servers that its directory names. That could matter only with a replaced machine that had been one of two voters, and a second lost disk, which [is not promised](../docs/failures.md#a-machine-that-was-replaced-at-its-address). It was not run.
 - **Distant servers: confirmed and fixed,** as told above. At a round trip of 120 ms, 131 of 200 reads under one policy failed, and none on 2d7bd97. Now none does under any policy, from 80 to 240 ms, with the client near or far.
   If the network slows down suddenly, the servers count as congested for a while, and a client that makes 40 reads a second still has many refused. On real processes at 120 ms, 429 of 706 reads under the `ship` policy had been refused. Now none of 1,403 was, nor any under another policy.
 - **Holds: confirmed and fixed,** as told above.

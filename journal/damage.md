@@ -121,4 +121,4 @@ Until the hole is released, that program cuts the log there, and distrusts every
 ## What remains
 
 A wiped replica cannot know that a damaged peer had got further. With one damaged, one wiped and the third behind, the group carries on from the third. The damaged copy is
-then kept in `orphans` if the group has not reached its checkpoint, and is otherwise deleted. [The guarantees](../docs/guarantees.md#damaged-copies) list the other limits.
+then kept in `orphans` if the group has not reached its checkpoint, and is otherwise deleted. [The guarantees](../docs/failures.md#damaged-copies) list the other limits.

@@ -75,3 +75,16 @@ def test_its_code_is_the_examples():
     assert blocks("python")
     for block in blocks("python"):
         assert block in example
+
+
+def test_the_guide_to_modelling_prints_what_it_shows(tmp_path):
+    guide = "".join(blocks("console", (ROOT / "docs" / "modelling.md").read_text()))
+    try:
+        with new_shell() as shell:
+            run(shell, f"export PATH={BUILD}/bin:$PATH", 0)
+            run(shell, f'eval "$(roamtree up --dir {tmp_path} --base-port {free_ports(4)})"', 0)
+            for step in re.split(r"^\$ ", guide, flags=re.MULTILINE)[1:]:
+                command, *expected = step.splitlines()
+                assert run(shell, command + " 2>/dev/null", len(expected)) == expected, command
+    finally:
+        roamtree("down", "--dir", tmp_path, expect=None)
