@@ -466,6 +466,22 @@ TEST(EventLoop, ADelaySetOnTheServerHoldsBothDirections) {
   EXPECT_GE(client.loop.clock().now() - start, 40ms);
 }
 
+TEST(EventLoop, WhatOnlyAwaitsALinksDelayIsNoBacklog) {
+  LoopSettings distant = long_timeouts();
+  distant.links.round_trip = 40ms;
+  const Echo echo(distant);
+  Recorder client(long_timeouts());
+  const LinkId link = client.network.dial(echo.address.to_string());
+  client.network.send(link, "ping");
+  client.run_until([&] { return !client.packets.empty(); });
+
+  client.network.send(link, "pong");
+  EXPECT_GT(client.network.backlog(link), 0);
+  // With a deadline that has passed, the loop flushes once. That only starts the delay.
+  client.loop.run_until(client, client.loop.clock().now());
+  EXPECT_EQ(client.network.backlog(link), 0);
+}
+
 TEST(EventLoop, RunsEveryPostedTaskInItsPostersOrder) {
   constexpr int kTasks = 20'000;
   Recorder process;

@@ -38,6 +38,8 @@ class Outbox {
   // When more will fall due, or kNever.
   Instant next_release() const { return holds_.empty() ? kNever : holds_.front().until; }
   size_t size() const { return buffer_.size() - written_; }
+  // The part of that which has been released, and was not yet due at the last look.
+  size_t delayed() const { return size() - due_ - unreleased_; }
 
  private:
   struct Hold {
@@ -90,6 +92,8 @@ class Link {
     if (outlet_) return outbox_.size() + outlet_->backlog();
     return outbox_.size() + (tls_ ? tls_->output().size() : 0);
   }
+  // The part of the backlog that only awaits the link's delay, and so stands for bytes on the wire.
+  size_t delayed_bytes() const { return delay_ > 0ns ? outbox_.delayed() : 0; }
   // The memory that the peer makes this side keep, by not reading or by not finishing a frame.
   size_t held_bytes() const { return backlog() + reader_.gathered_bytes(); }
 

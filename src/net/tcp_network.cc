@@ -96,7 +96,10 @@ void TcpNetwork::send(LinkId link, std::string_view packet) {
 
 size_t TcpNetwork::backlog(LinkId link) const {
   const Slot* slot = find(link);
-  return slot != nullptr ? slot->link.backlog() : 0;
+  if (slot == nullptr) return 0;
+  // A real wire holds no more than TCP's window, so senders must be held back here too.
+  constexpr size_t kMostBytesOnWire = 4 << 20;
+  return slot->link.backlog() - std::min(slot->link.delayed_bytes(), kMostBytesOnWire);
 }
 
 Duration TcpNetwork::time_since_transfer(LinkId link) const {
