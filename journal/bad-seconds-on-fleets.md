@@ -137,3 +137,15 @@ With 200 clients, relays add about 5 ms to a lookup. They cut a call's CPU from 
 9cb184a let `scripts/measure` put a client on a core that takes interrupts, so that none shared a core. At 1.2M, ea836b2 then had p99s of 63, 3,111 and 13 ms, and 72a7bf6 had 10, 13 and 19.
 All kinds of call had the same p99 in the first two, which suggests one client that fell behind. With the former script the same programs had 7.4, 7.7 and 8.1, so the change was reverted.
 Why 72a7bf6's clients bore it was not traced. The runs at 1.7M above had that placement too.
+
+We guessed that a call's cost in the client grows with its backlog. Two trials did not bear that out. Each had nine servers and six clients, and ran once on a machine that was also building.
+
+| One client is | | 3093864 | 72a7bf6 |
+|---|---|---|---|
+| Stopped for 300 ms, at 600,000 | Lookups' p99 | 113 | 93 |
+| | All clients' CPU for a call, µs | 4.8 | 5.0 |
+| Stopped for 100 ms, and loses about a third of its core, at 700,000 | Lookups' p99 | 105 | 389 |
+| | All clients' CPU for a call, µs | 5.2 | 5.5 |
+
+In the first, both caught up in about a second, and neither windows nor timers stood out in our client's profile. A client serves about 200,000 calls a second on a whole core, so one that loses half of it has little to catch up with.
+The placement on the interrupts' core was not itself run again.

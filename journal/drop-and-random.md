@@ -97,3 +97,21 @@ passing easier, and it also makes late seconds. So neither a pass nor a narrow f
 
 By their rates, the queue of shape 5 never grew to its backlog, and so was only a fill, and that of shape 8 left a trail of about 10,000 keys. A queue needs its full 65 s and a
 quiet machine to show what it is there for.
+
+## A short look at 0.7.0
+
+One run each of 3093864, with six servers and nine clients, on a machine that was also building. No capacity was searched for, so none of these is a pass or a failure by the rule. No answer was wrong.
+
+Shapes 41000 to 41007 ran as first drawn, with 300,000 keys, for 12 s at a peak of 50,000 a second. Those that step or burst every 20 s never reached their peak.
+
+| Shapes | |
+|---|---|
+| 41000, 41003, 41005, 41006, 41007 | Within 10 ms |
+| 41001, 41002 | No error. Writes had a p99 of 11.4 and 11.7 ms |
+| 41004: scans of 1,000 rows from two keys | **22,627 errors.** Held still at that rate it had none, but was late, with a home 90% busy copying and sending rows. So the rate was over twice its fair one |
+
+| `onsale`, 2 million keys, 5 s | Writes' p99 at 300,000 | At 600,000 | Servers' CPU for a call at 600,000 |
+|---|---|---|---|
+| `small` | 15 ms | 12 | 8.0 µs |
+| `wide` | 7.4 | 16 | 8.9 |
+| `--holds --request-ids` | 18 | 217 | 9.1, with queues |

@@ -39,3 +39,15 @@ So no overload now begins while a client's total falls. That was added after the
 | Refuse a large excess sooner | In `drop`, and in a cold start, a quarter of the calls are served for a second, and none may fail. Not built |
 
 A call that queues is still prepared twice. Most of its cost in a profile was cache misses, from the length of the queue.
+
+## The row `overload`, on small clusters
+
+One run each of 3093864, on 15 cores of a machine that was also building. The capacities were assumed, and not searched for.
+
+| Servers, clients | Assumed capacity | Served during 30 s at three times that | Failed | Normal after |
+|---|---|---|---|---|
+| 6, 9 | 700,000 | 2.76 times | None, but calls took up to 5.6 s. Few were in flight, so they waited in the benchmark's clients | 5.4 s |
+| 3, 12 | 500,000 | 2.97 times | 273,234, or 0.6%. The slowest refusal took 2.3 s | The queues were gone in 1 s |
+
+The script gave 14.5 s for the second, since single tenths of a second went on having over 1% of slow calls. The calm before the overload had such a second too.
+So more than enough is served, and **refusals are still not quick**.
