@@ -29,6 +29,17 @@ Those outgrew [the budget](memory.md) at twelve times `--memory-mib`. And from a
 - **An older store** is read whole once more, and gets its blocks with its next checkpoint, or from the scrub if nobody writes to it.
 - **A salvage ignores the blocks.** Otherwise they would count as unreadable nodes, which excuse a missing one.
 
+## Measured
+
+Three servers at `--memory-mib 256`, each under a limit of 1 GiB that includes its page cache. Their files were dropped from that cache before each start. One run of each size, on two machines with quick virtual disks.
+
+| `nodes` on each server | Keys | Peak memory | Healthy after one is killed | After all are killed | Read by the start |
+|---|---|---|---|---|---|
+| 940 MiB | 8 million | 182 MiB | 0.5 s | 1.3 s | 178 MiB |
+| 9,358 MiB | 82 million | 214 MiB | 0.5 s | 1.8 s | 223 MiB |
+
+What a start still reads is about the size of the log, which was 201 and 241 MiB.
+
 ## What it costs
 
 A checkpoint writes one more page for each block in which a node has changed: half as much again at worst, if every changed node is in a block of its own.
