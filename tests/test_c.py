@@ -18,8 +18,9 @@ def run(*command, **options):
 # ThreadSanitizer does not let a child of a process with threads start one.
 @pytest.mark.parametrize("scenario", ["forks"] + [
     pytest.param(name, marks=pytest.mark.sanitized) for name in ("operations", "versions", "queues")])
-def test_from_c(cluster, key, scenario):
-    run(BUILD / "tests/c_client", cluster.addresses, key, scenario)
+def test_from_c(new_cluster, key, scenario):
+    # Other tests' rows could make a hold move, and that may change its expiry time.
+    run(BUILD / "tests/c_client", new_cluster().addresses, key, scenario)
 
 
 @pytest.mark.sanitized

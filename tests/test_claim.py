@@ -1,8 +1,10 @@
 """The command claim."""
 
 import concurrent.futures
+import time
 
 import pytest
+from expiry_times import assert_same_rows
 from harness import (BAD_INPUT, MAX_KEY_BYTES, MAX_VALUE_BYTES, NO, PATIENTLY, assert_one_sentence,
                      request_id)
 from spread import ROWS, apart, text_of
@@ -21,10 +23,12 @@ def test_it_goes_through_the_spans_in_their_order(spread, key):
     a, b, c = apart(spread, key)
     spans = [(c, "01", "06"), (a, "08", "12"), (b, "01", "03")]
     spread("put", c + "02", "taken")
+    began = time.monotonic()
     again = [4, "alice", "--ttl", 1000, "--request-id", request_id()]
     assert claim(spread, spans, *again).stdout == claim(spread, spans, *again).stdout == seats(c, 3, 6)
-    assert len({row.split("\t", 1)[1] for row in
-                spread("dump", "--from", c + "03", "--to", c + "07").stdout.splitlines()}) == 1
+    first, *others = (row.split("\t", 1)[1] for row in
+                      spread("dump", "--from", c + "03", "--to", c + "07").stdout.splitlines())
+    assert_same_rows("\n".join(others), "\n".join([first] * 3), began)
     assert 900 < float(spread("ttl", c + "06").stdout) <= 1001
     assert_one_sentence(claim(spread, spans, 4, "bob", "--leave-no-single", expect=NO), "alone")
     assert claim(spread, spans, 4, "bob").stdout == seats(a, 8, 11)

@@ -12,7 +12,10 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 
+import pytest
+from expiry_times import most_drift_s
 from harness import (BAD_INPUT, BENCH, NO, PATIENTLY, REFUSED, ROAMTREE, ROOT, TIMEOUT_S,
                      assert_one_sentence, lines, wait_until)
 from spread import FILLER, ROWS, SMALL_NODES, apart, by_group, text_of
@@ -187,10 +190,11 @@ def test_nothing_is_missed_while_servers_die_and_keys_move(new_cluster):
 
 def test_from_python(spread, key):
     with client_of(spread) as index:
+        began = time.monotonic()
         index.put(key + "a", "old", ttl=1000)
         watch = index.watch(prefix=key, with_rows=True, wait=0.05)
         first = next(watch)
-        end = index.get_entry(key + "a").expires_at
+        end = pytest.approx(index.get_entry(key + "a").expires_at, abs=most_drift_s(began))
         assert first.in_force and first.changes == [("put", f"{key}a".encode(), b"old", end, None, None)]
         assert next(watch).changes == []
         index.delete(key + "a")
