@@ -3,7 +3,7 @@
 **Decision.** Six changes were read by somebody who wrote none of them, and five were then tried on real processes.
 One hold ended early: beside a dead member, one machine with wrong clocks could vouch for its own vote. That is fixed.
 No other loss or wrong answer was seen, and every cluster could be brought back to serving all its keys.
-Two narrow cases of a rescue beside retired groups are left, and described below.
+Two narrow cases of a rescue beside retired groups are described below, and were [mended later](a-rescue-after-a-shrink.md).
 Each run was made once or twice, so this finds gross faults and not rare races.
 
 ## The early end

@@ -16,6 +16,10 @@ constexpr const char* kHowToRestore =
     "that "
     "is there by then, but also brings back those that were deleted since the backup:";
 
+constexpr const char* kHowToUseOrphans =
+    "\nIf any server's data directory has a folder `orphans`, it may hold those keys. `roamtree "
+    "backup-orphans` makes a backup of such folders.";
+
 // For a shell, whatever bytes the keys hold.
 std::string restore_command(const KeyRange& range) {
   std::string command = "roamtree restore BACKUP --only-absent --escaped";
@@ -100,6 +104,7 @@ std::string RescuePlan::describe_losses() const {
   }
   if (!lost.empty()) text += kHowToRestore;
   for (const KeyRange& range : lost) text += "\n  " + restore_command(range);
+  if (!lost.empty()) text += kHowToUseOrphans;
   return text;
 }
 

@@ -62,6 +62,7 @@ class RescueTask final : public AdminTask {
       return announce_losses();
     }
     const pb::RescueAnswer& answer = message.rescue_answer();
+    if (era_ && answer.nonce() == id_) return take_recorded_routes(answer);
     if (ownership_ && answer.nonce() != 0) return ownership_->receive(answer);
     if (!era_ || Era{answer.state().era()} != *era_) return;
     const GroupId group{answer.group()};
@@ -289,11 +290,28 @@ class RescueTask final : public AdminTask {
       }
     }
     // A new group may have taken a branch meanwhile. A survey that begins now will show it.
-    if (std::exchange(were_all_frozen_, all_frozen) && all_frozen) {
-      settlements_ = balance::settle(frozen_);
-      plan_.unclaimed = routing::to_ranges(settlements_->at(kFirstGroup).emptied());
-      note_overruled_claims();
-      announce_losses();
+    if (std::exchange(were_all_frozen_, all_frozen) && all_frozen) choose_owners(status);
+  }
+
+  void choose_owners(const ClusterStatus& status) {
+    if (balance::needs_recorded_routes(frozen_) && recorded_routes_.all().empty()) {
+      const auto top = std::ranges::find(status.groups, kTopGroup, &ClusterStatus::Group::id);
+      if (top == status.groups.end() || top->leader.empty()) return;
+      pb::OwnershipQuery& query = *message_to(top->leader).mutable_ownership_query();
+      query.set_group(raw(kTopGroup));
+      return query.set_nonce(id_);
+    }
+    settlements_ = balance::settle(frozen_, recorded_routes_);
+    plan_.unclaimed = routing::to_ranges(settlements_->at(kFirstGroup).emptied());
+    note_overruled_claims();
+    announce_losses();
+  }
+
+  void take_recorded_routes(const pb::RescueAnswer& answer) {
+    for (const pb::RescueAnswer::Claim& route : answer.claims()) {
+      if (!is_below(route.low(), route.high())) continue;
+      recorded_routes_.learn({route.low(), route.high()},
+                             {GroupId{route.move().group()}, route.epoch()});
     }
   }
 
@@ -358,6 +376,8 @@ class RescueTask final : public AdminTask {
   RescuePlan plan_;
   std::map<GroupId, pb::RescueAnswer> frozen_;
   bool were_all_frozen_ = false;
+  // Those of the top branch. They are asked for only if a settlement needs them.
+  routing::Routes recorded_routes_;
   // The settlements that their groups have yet to apply. Empty until every group is frozen.
   std::optional<std::map<GroupId, pb::Settlement>> settlements_;
   std::set<std::string> announced_;

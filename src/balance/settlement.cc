@@ -16,7 +16,7 @@ struct Claimant {
   // The group was not revived and did not go back, so all that it says was committed, and it has
   // forgotten nothing.
   bool is_sound = false;
-  // The group has sealed the keys, and the move's target says that it adopted them.
+  // The group has sealed the keys, and the move's target is known to have adopted them.
   bool has_successor = false;
 };
 
@@ -24,15 +24,21 @@ struct Claimant {
 // inside a stretch.
 using Stretches = std::map<std::string, std::vector<Claimant>>;
 
-bool was_adopted(GroupId source, const pb::RescueAnswer::Claim& claim, const Testimony& frozen) {
+// A target that has been retired cannot testify. But it had later routes recorded for all the keys
+// that it adopted (retirement.h).
+bool was_adopted(GroupId source, const pb::RescueAnswer::Claim& claim, const Testimony& frozen,
+                 std::optional<routing::Owner> recorded) {
+  if (!claim.has_move()) return false;
   const auto target = frozen.find(GroupId{claim.move().group()});
-  return claim.has_move() && target != frozen.end() &&
-         std::ranges::any_of(target->second.adopted(), [&](const pb::RescueAnswer::Move& move) {
-           return GroupId{move.group()} == source && move.number() == claim.move().number();
-         });
+  if (target == frozen.end()) {
+    return recorded && recorded->group != source && recorded->epoch > claim.epoch();
+  }
+  return std::ranges::any_of(target->second.adopted(), [&](const pb::RescueAnswer::Move& move) {
+    return GroupId{move.group()} == source && move.number() == claim.move().number();
+  });
 }
 
-Stretches divide(const Testimony& frozen) {
+Stretches divide(const Testimony& frozen, const routing::Routes& recorded) {
   Stretches stretches = {{"", {}}};
   for (const auto& [group, answer] : frozen) {
     for (const pb::RescueAnswer::Claim& claim : answer.claims()) {
@@ -42,13 +48,14 @@ Stretches divide(const Testimony& frozen) {
   }
   for (const auto& [group, answer] : frozen) {
     for (const pb::RescueAnswer::Claim& claim : answer.claims()) {
-      const Claimant claimant{.group = group,
-                              .epoch = claim.epoch(),
-                              .is_sound = !answer.state().revived() && !answer.state().went_back(),
-                              .has_successor = was_adopted(group, claim, frozen)};
+      Claimant claimant{.group = group,
+                        .epoch = claim.epoch(),
+                        .is_sound = !answer.state().revived() && !answer.state().went_back()};
       for (auto each = stretches.find(claim.low());
            each != stretches.end() && (claim.high().empty() || each->first < claim.high());
            ++each) {
+        claimant.has_successor =
+            was_adopted(group, claim, frozen, recorded.find(Position{each->first}));
         each->second.push_back(claimant);
       }
     }
@@ -69,11 +76,20 @@ GroupId choose_owner(const std::vector<Claimant>& claimants) {
 
 }  // namespace
 
-std::map<GroupId, pb::Settlement> settle(const Testimony& frozen) {
+bool needs_recorded_routes(const Testimony& frozen) {
+  const auto lacks_target = [&](const pb::RescueAnswer::Claim& claim) {
+    return claim.has_move() && !frozen.contains(GroupId{claim.move().group()});
+  };
+  return std::ranges::any_of(frozen, [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.claims(), lacks_target);
+  });
+}
+
+std::map<GroupId, pb::Settlement> settle(const Testimony& frozen, const routing::Routes& recorded) {
   std::map<GroupId, pb::Settlement> settlements;
   for (const auto& [group, answer] : frozen) settlements.try_emplace(group);
 
-  const Stretches stretches = divide(frozen);
+  const Stretches stretches = divide(frozen, recorded);
   for (auto each = stretches.begin(); each != stretches.end();) {
     const auto& [low, claimants] = *each++;
     pb::Route route;

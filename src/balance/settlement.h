@@ -6,10 +6,16 @@
 
 #include "base/ids.h"
 #include "proto/cluster.pb.h"
+#include "routing/routes.h"
 
 namespace roamtree::balance {
 
+// Whether a branch is sealed for a group that has been retired. Only the routes that group 0 has
+// recorded can tell what became of it.
+bool needs_recorded_routes(const std::map<GroupId, pb::RescueAnswer>& frozen);
+
 // Returns a settlement for each group in `frozen`, and one for group 0 with all the routes.
-std::map<GroupId, pb::Settlement> settle(const std::map<GroupId, pb::RescueAnswer>& frozen);
+std::map<GroupId, pb::Settlement> settle(const std::map<GroupId, pb::RescueAnswer>& frozen,
+                                         const routing::Routes& recorded);
 
 }  // namespace roamtree::balance

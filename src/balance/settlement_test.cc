@@ -28,7 +28,12 @@ class Settlement : public testing::Test {
   void adopt(GroupId target, GroupId source, uint64_t number = kMove) {
     *frozen[target].add_adopted() = move(source, number);
   }
-  GroupId owner() const { return GroupId{settle(frozen).at(kTopGroup).routes(0).group()}; }
+  GroupId owner() const {
+    return GroupId{settle(frozen, recorded).at(kTopGroup).routes(0).group()};
+  }
+  void retire(GroupId group) { frozen.erase(group); }
+
+  routing::Routes recorded;
 
  private:
   static pb::RescueAnswer::Move move(GroupId group, uint64_t number) {
@@ -67,6 +72,18 @@ TEST_F(Settlement, KeysAreFollowedPastAGroupThatHasForgottenThem) {
   adopt(kFourth, kThird);
   claim(kFourth, 13);
   EXPECT_EQ(owner(), kFourth);
+}
+
+TEST_F(Settlement, OnlyALaterRouteShowsThatARetiredTargetAdoptedASlice) {
+  retire(kTarget);
+  revive(kThird);
+  claim(kThird, 12);
+  recorded.learn(KeyRange{}, {kThird, 9});
+  EXPECT_EQ(owner(), kSource);
+  recorded.learn(KeyRange{}, {kSource, 11});
+  EXPECT_EQ(owner(), kSource);
+  recorded.learn(KeyRange{}, {kThird, 12});
+  EXPECT_EQ(owner(), kThird);
 }
 
 TEST_F(Settlement, AmongRevivedGroupsTheHighestEpochWins) {

@@ -88,6 +88,7 @@ void parse_and_run(int argc, const char* const* argv) {
   add_range_commands(app, cluster);
   add_watch_command(app, cluster);
   add_operator_commands(app, cluster);
+  add_orphans_command(app);
   add_server_commands(app, cluster);
   app.footer(kFooter);
 

@@ -20,6 +20,7 @@ void add_range_commands(CLI::App& app, ClusterFlags& cluster);
 void add_watch_command(CLI::App& app, ClusterFlags& cluster);
 // init, status, verify, drain, reset-time, topology, rescue.
 void add_operator_commands(CLI::App& app, ClusterFlags& cluster);
+void add_orphans_command(CLI::App& app);
 // up, down; serve, gateway; certs.
 void add_server_commands(CLI::App& app, ClusterFlags& cluster);
 

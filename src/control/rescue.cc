@@ -5,6 +5,7 @@
 #include "admin/ownership_check.h"
 #include "balance/layout.h"
 #include "base/serialize.h"
+#include "group/top.h"
 #include "home/group_state_machine.h"
 
 namespace roamtree::control {
@@ -52,6 +53,21 @@ pb::RescueAnswer rescue_answer_of(const group::Group& group, bool with_claims) {
   return answer;
 }
 
+// Returns false if a node of the top branch is not in memory yet.
+bool add_routes(replica::Replica& top, pb::RescueAnswer& answer) {
+  const std::optional<routing::Routes> routes = group::top::all_routes(
+      top.nodes(), home::group_of(top).owned_branches().find(Position{})->branch);
+  if (!routes) return false;
+  for (const auto& [low, route] : routes->all()) {
+    pb::RescueAnswer::Claim& claim = *answer.add_claims();
+    claim.set_low(low);
+    claim.set_high(route.high);
+    claim.set_epoch(route.owner.epoch);
+    claim.mutable_move()->set_group(raw(route.owner.group));
+  }
+  return true;
+}
+
 }  // namespace
 
 pb::RescueAnswer take_rescue_step(const pb::Rescue& step, replica::Host& host) {
@@ -76,11 +92,12 @@ pb::RescueAnswer take_rescue_step(const pb::Rescue& step, replica::Host& host) {
   return rescue_answer_of(group, /*with_claims=*/group.rescue().frozen());
 }
 
-pb::RescueAnswer tell_ownership(const pb::OwnershipQuery& query, const replica::Host& host) {
-  const replica::Replica* replica = host.find(GroupId{query.group()});
+pb::RescueAnswer tell_ownership(const pb::OwnershipQuery& query, replica::Host& host) {
+  replica::Replica* replica = host.find(GroupId{query.group()});
   if (replica == nullptr || !replica->can_serve() || !home::group_of(*replica).has_begun())
     return {};
   pb::RescueAnswer answer = rescue_answer_of(home::group_of(*replica), /*with_claims=*/true);
+  if (replica->group() == kTopGroup && !add_routes(*replica, answer)) return {};
   answer.set_nonce(query.nonce());
   return answer;
 }

@@ -95,6 +95,11 @@ std::string first_entries_of(const pb::SalvagedRun& wanted,
 
 }  // namespace
 
+bool recover(const replica::QuarantinedData& remains, SalvagedGroup& group) {
+  const auto commands = commands_after(remains.checkpoint.raft.last.index, remains.entries);
+  return commands && group.recover(remains.checkpoint.machine, *commands);
+}
+
 // The salvage of one quarantined copy, or of no copy for a group that begins again empty. Every
 // method blocks, except the constructor and `is_ready_for`.
 class SalvageService::Salvage {
@@ -206,9 +211,8 @@ class SalvageService::Salvage {
 
   void replay() {
     end_ = remains_.usable_end();
-    const auto commands = commands_after(remains_.checkpoint.raft.last.index, remains_.entries);
     group_.emplace(id_.group, remains_.store.get());
-    if (!commands || !group_->recover(remains_.checkpoint.machine, *commands)) group_.reset();
+    if (!recover(remains_, *group_)) group_.reset();
   }
 
   void read(const KeyRange& range, pb::SalvageAnswer& answer) {

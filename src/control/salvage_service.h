@@ -16,6 +16,11 @@
 
 namespace roamtree::control {
 
+class SalvagedGroup;
+
+// Brings `group` to the end of the copy's log. Returns false if nothing can be made of the copy.
+[[nodiscard]] bool recover(const replica::QuarantinedData& remains, SalvagedGroup& group);
+
 class SalvageService {
  public:
   // `config` is for a group that must begin again from nothing.

@@ -44,6 +44,7 @@ class SalvagedGroup final : private tree::NodeSource {
   // the state that group::Group::save wrote.
   [[nodiscard]] bool recover(std::string_view saved, const Commands& commands);
 
+  const pb::SavedGroup& state() const { return state_; }
   const KeyRanges& lost() const { return lost_; }
   // The keys that were lost, until `fill` was given their rows.
   const KeyRanges& filled() const { return filled_; }

@@ -85,6 +85,12 @@ std::optional<std::vector<routing::Owner>> owners_of(tree::NodeSource& nodes,
   return owners;
 }
 
+std::optional<routing::Routes> all_routes(tree::NodeSource& nodes, const tree::Branch& top) {
+  std::optional<Stretch> stretch = read_around(nodes, top, KeyRange{});
+  if (!stretch) return std::nullopt;
+  return std::move(stretch->routes);
+}
+
 bool record(tree::Edit& edit, tree::Branch& top, const pb::Route& route, FeatureLevel level) {
   std::optional<Stretch> stretch = read_around(edit, top, {route.low(), route.high()});
   if (!stretch) return false;

@@ -20,6 +20,8 @@ routing::Owner owner_at(const tree::Node& leaf, Position at);
 std::optional<std::vector<routing::Owner>> owners_of(tree::NodeSource& nodes,
                                                      const tree::Branch& top,
                                                      const KeyRange& range);
+// Nothing if a node is missing.
+std::optional<routing::Routes> all_routes(tree::NodeSource& nodes, const tree::Branch& top);
 
 // Records a route for those of its keys that have no route of a higher or equal epoch yet. So
 // routes may arrive late, twice or out of order. Returns false if a node is missing.

@@ -12,10 +12,15 @@ using Fate = store::Quarantine::Fate;
 
 QuarantinedData QuarantinedData::read(store::Quarantine& quarantine, store::QuarantineId id,
                                       uint64_t cluster) {
-  QuarantinedData data{.store = quarantine.open(id)};
+  return read(quarantine.open(id), id.group, cluster);
+}
+
+QuarantinedData QuarantinedData::read(std::unique_ptr<store::DamagedStore> store, GroupId group,
+                                      uint64_t cluster) {
+  QuarantinedData data{.store = std::move(store)};
   store::Result<Checkpoint> parsed =
       Checkpoint::parse(data.store->checkpoint.value_or(store::Checkpoint{}));
-  data.is_foreign = parsed.ok() && !parsed.value.check_owner(cluster, id.group).ok();
+  data.is_foreign = parsed.ok() && !parsed.value.check_owner(cluster, group).ok();
   if (parsed.ok() && !data.is_foreign) data.checkpoint = std::move(parsed.value);
 
   ReplayedLog log = ReplayedLog::decode(data.store->note);

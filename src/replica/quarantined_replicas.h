@@ -28,6 +28,8 @@ struct QuarantinedData {
   // This blocks, so call it only from work that the Quarantine runs.
   static QuarantinedData read(store::Quarantine& quarantine, store::QuarantineId id,
                               uint64_t cluster);
+  static QuarantinedData read(std::unique_ptr<store::DamagedStore> store, GroupId group,
+                              uint64_t cluster);
   // The position of the last of `entries`, or of the checkpoint if there are none.
   raft::LogPosition usable_end() const;
 

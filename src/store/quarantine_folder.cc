@@ -18,7 +18,6 @@ namespace roamtree::store {
 namespace {
 
 constexpr std::string_view kStoreSuffix = ".lmdb";
-constexpr std::string_view kNoteSuffix = ".entries";
 // Bounds the memory and the length of each sync, while a store is written.
 constexpr size_t kNodesPerCommit = 1024;
 // More than a few bad sectors would explain. The disk may be away as a whole, and come back.
@@ -285,8 +284,11 @@ void QuarantineFolder::run(GroupId group, Work work, Done<Status> done) {
 }
 
 std::unique_ptr<DamagedStore> QuarantineFolder::open(QuarantineId id) {
-  auto store = std::make_unique<DamagedFile>(path_of(id, kStoreSuffix));
-  const Path note_path = path_of(id, kNoteSuffix);
+  return open_beside(path_of(id, kNoteSuffix));
+}
+
+std::unique_ptr<DamagedStore> QuarantineFolder::open_beside(const Path& note_path) {
+  auto store = std::make_unique<DamagedFile>(Path(note_path).replace_extension(kStoreSuffix));
   Result<std::string> sealed = std::string();
   if (const Result<bool> found = is_there(note_path); found.value || !found.ok()) {
     sealed = load_file(note_path);

@@ -10,6 +10,7 @@ class QuarantineFolder final : public Quarantine {
  public:
   // Both folders are made when first needed, so a directory that has neither has had no damage.
   static constexpr const char* kOperatorsFolder = "orphans";
+  static constexpr std::string_view kNoteSuffix = ".entries";
 
   // `stores` need not have been constructed yet, and must be destroyed first.
   QuarantineFolder(const Path& data_directory, ThreadedStores& stores)
@@ -20,6 +21,8 @@ class QuarantineFolder final : public Quarantine {
   // Makes durable the moves into these folders that a killed process left unsynced. Call it before
   // syncing the folder that the files came from.
   static Status settle(const Path& data_directory);
+  // Opens the store that lies beside this note, in any folder, only to read it.
+  static std::unique_ptr<DamagedStore> open_beside(const Path& note_path);
 
   Result<std::vector<QuarantineId>> list() override;
   void add(QuarantineId id, std::string note, Done<Status> done) override;

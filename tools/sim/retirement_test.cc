@@ -201,5 +201,66 @@ TEST_F(Retirement, ARescueAfterwardsLosesNothing) {
   EXPECT_EQ(cluster.check_history(), "");
 }
 
+// The source and the keys' last owner are on different servers, so that only the owner is revived.
+TEST(RetirementAndRescue, ASourceThatMissedTheAdoptionYieldsToARevivedOwner) {
+  ClusterSettings settings{.servers = 9};
+  settings.server.control_plane.placement.groups_per_server = 1;
+  Cluster cluster(settings);
+  found(cluster);
+  SimulatedClient& alice = cluster.add_client();
+  for (const char* key : {"aisle", "seat map", "stage"}) {
+    ASSERT_TRUE(alice.put(key, std::string(2000, 'v')).ok());
+  }
+  const auto members_of = [&](GroupId group) {
+    return balance::members_of(cluster.listing_of(group));
+  };
+  std::vector<GroupId> apart = cluster.data_groups();
+  const auto next_apart_from = [&](GroupId last) {
+    std::erase_if(apart, [&](GroupId group) {
+      return names(cluster.listing_of(group), members_of(last)[0]);
+    });
+    return apart.at(0);
+  };
+  const GroupId owner = next_apart_from(kFirstGroup);
+  const GroupId doomed = next_apart_from(owner);
+  const Trap& outcomes = cluster.intercept([&](const Message& message) {
+    return message.move().has_fate() ||
+           (message.move().has_outcome() && GroupId{message.move().sender().group()} == doomed);
+  });
+  const KeyRange seats{"seat", "seau"};
+  // The keys can go only to `owner`, and must stay there.
+  cluster.intercept([&](const Message& message) {
+    const GroupId sender{message.move().sender().group()};
+    return message.move().has_ask() &&
+           GroupId{message.move().to_group()} != (sender == kFirstGroup ? doomed : owner);
+  });
+  ASSERT_TRUE(cluster.begin_move(seats, doomed));
+  ASSERT_TRUE(cluster.wait_for(outcomes));
+  for (const PeerId leaver : members_of(doomed))
+    ASSERT_EQ(cluster.drain(cluster.server(leaver)), "");
+  ASSERT_TRUE(cluster.wait_until(
+      [&] { return balance::find_group(cluster.directory(), doomed) == nullptr; }, 10min));
+  if (!names(cluster.listing_of(owner), cluster.home_of("seat 1").id())) {
+    ASSERT_EQ(cluster.move(seats, owner), "");
+  }
+  ASSERT_TRUE(cluster.add_client().insert("seat 1", "carol").ok());
+  cluster.wait(1s);
+
+  admin::RescueRequest request{.accept_data_loss = true};
+  const std::vector<PeerId> members = members_of(owner);
+  ASSERT_EQ(std::ranges::count(members, cluster.home_of("seat 1").id()), 1);
+  for (const PeerId lost : {members[0], members[1]}) {
+    cluster.server(lost).cut_power();
+    request.lost.push_back(cluster.server(lost).address());
+  }
+  cluster.wait(5s);
+  const auto* source =
+      cluster.server(members_of(kFirstGroup)[0]).process().replicas().find(kFirstGroup);
+  ASSERT_TRUE(home::group_of(*source).owned_branches().partner(doomed).sealed);
+  const admin::AdminResult rescued = cluster.rescue(request);
+  ASSERT_EQ(rescued.outcome, Outcome::kDone) << rescued.message;
+  EXPECT_EQ(cluster.add_client().get("seat 1").value, "carol");
+}
+
 }  // namespace
 }  // namespace roamtree::sim
