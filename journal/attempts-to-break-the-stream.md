@@ -53,7 +53,9 @@ In the first four, one writer added to 20 counters in different groups by one `a
 
 `restore --follow --replace` under a supervisor would undo a takeover when it is started again. It does what it says, so the manual only warns of it.
 
-## Not mended
+## Not mended then
+
+[The standby's gaps](a-standby-keeps-the-good-copy.md) and [the reviews](watchers-catch-up.md) have been mended since.
 
 Each new home begins the 75 s between reviews of subscriptions afresh. So while a group changes its leader more often, no subscription ends, and a drained group is not retired. No answer is wrong.
 Reviews at multiples of the interval in the group's time were tried. Aimed once by each home, they still ended nothing in a story with a new leader every 10 s, for a reason that was not found. Aimed in every turn, they also broke two older stories. Neither was kept.

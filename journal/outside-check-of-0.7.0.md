@@ -43,6 +43,8 @@ The control and all 35 falsified answers failed, as they must. Thirteen of those
 
 ## Each broken promise
 
+G68 and the late retirement [have been mended since](watchers-catch-up.md), and the rig has its first limits for both again.
+
 ### G68: a member that is only silent counts as having lost its changes
 
 A token is promised for 60 s, unless *every* member of a group has stopped, restarted or been replaced. In `large`:
