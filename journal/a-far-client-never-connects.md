@@ -1,6 +1,6 @@
 # Without TLS, a client with a round trip of over 500 ms could never connect
 
-**Status: partly fixed.** Such a client now connects, if its round trip is under a second. No answer was wrong.
+**Status: partly fixed.** Such a client now connects, if its round trip is under 1.5 s. No answer was wrong.
 
 ## How it showed
 
@@ -15,7 +15,7 @@ A dial was given up after a fixed second, and the server's greeting arrives afte
 A client whose dial times out while it has no link at all allows its next dials 3 s too, until one connects within half a second (`net/tcp_network.cc`).
 A client that has a link gives up a paused server as soon as it did, and servers dial as they did.
 
-The server's own second, from accepting a connection until the client's greeting, is unchanged. It bounds how long a stranger can hold a connection without a word.
+A server waits 3 s for a dialler's greeting, as it does with TLS. It first waited 1 s, which is the limit that the figures below met.
 
 ## Cost
 
@@ -25,7 +25,7 @@ A far client loses a second on its first dial. After a time in which it reached 
 
 `EventLoop.AClientThatReachesNoServerInTimeWaitsLonger` fails without the fix, and `…ThatHasALinkWaitsNoLonger` guards its limit.
 The tester's case, on three real servers, served none of 14 commands at 560 ms before. It now serves all 14 at 550 and at 900 ms, and none at 1,200 ms.
-`EventLoop.AServerWaitsForTheGreetingOfAClientThatIsVeryFar` is expected to fail.
+`EventLoop.AServerWaitsForTheGreetingOfAClientThatIsVeryFar` fails with that second.
 
 ## Attempt to break it
 
@@ -33,4 +33,4 @@ After all servers were paused or cut off for 6 to 13 s, and all or two came back
 
 ## Known issue
 
-Without TLS, a client cannot connect if its round trip is over a second, nor to a server over 500 ms away while it has a link to a near one. Its calls may be refused, but nothing is lost. Run the client, or a gateway, nearer to the servers.
+Without TLS, a client cannot connect if its round trip is over 1.5 s, nor to a server over 500 ms away while it has a link to a near one. Its calls may be refused, but nothing is lost. Run the client, or a gateway, nearer to the servers.

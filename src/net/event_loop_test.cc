@@ -7,7 +7,6 @@
 #include <functional>
 #include <thread>
 
-#include "base/known_issue.h"
 #include "net/testing.h"
 
 namespace roamtree::net {
@@ -417,7 +416,7 @@ TEST(EventLoop, AClientThatHasALinkWaitsNoLonger) {
 }
 
 TEST(EventLoop, AServerWaitsForTheGreetingOfAClientThatIsVeryFar) {
-  Recorder server;
+  Recorder server({.links = {.far_timeout = 1min}});
   ASSERT_EQ(server.network.listen("127.0.0.1:0"), std::nullopt);
   Recorder client(long_timeouts());
   client.network.send(client.network.dial(server.network.address().to_string()), "write");
@@ -432,7 +431,7 @@ TEST(EventLoop, AServerWaitsForTheGreetingOfAClientThatIsVeryFar) {
     run(client, 5ms);
     run(server, 5ms);
   }
-  EXPECT_KNOWN_ISSUE("a-far-client-never-connects", !server.packets.empty());
+  EXPECT_FALSE(server.packets.empty());
 }
 
 TEST(EventLoop, AClosedLinkDeliversNoMoreAndItsPeerIsTold) {

@@ -273,7 +273,7 @@ LinkId TcpNetwork::add_link(std::string peer) {
 }
 
 void TcpNetwork::set_deadline(LinkId link, Slot& slot) {
-  Duration extra = may_be_far_ ? settings_.far_timeout : 0s;
+  Duration extra = may_be_far_ || slot.share ? settings_.far_timeout : 0s;
   if (settings_.tls) extra = settings_.tls_timeout;
   slot.connecting_since = clock_.now();
   slot.connect_by = slot.connecting_since + settings_.connect_timeout + extra;
@@ -365,6 +365,8 @@ void TcpNetwork::admit(Descriptor socket, const Address& from) {
   Slot& slot = *find(link);
   slot.share = std::move(share);
   slot.owner = from.host;
+  // Any dialler may be far away.
+  if (!settings_.tls) set_deadline(link, slot);
   if (worker_) slot.link.use_worker(*worker_, from.host, static_cast<uint64_t>(link));
   // If the socket cannot be watched, the link is left for its handshake to time out.
   if (!poller_.watch(socket, static_cast<uint64_t>(link))) return;
