@@ -104,7 +104,9 @@ bool GroupSalvage::receive(PeerId from, const pb::SalvageAnswer& answer) {
     copy->read_error = answer.read_error();
     return false;
   }
-  if (is_done_ || answer.busy() || copy == copies_.end()) return answer.busy();
+  if (is_done_ || copy == copies_.end()) return answer.busy();
+  // Another attempt at a copy that could not be read is no progress, however long it takes.
+  if (answer.busy()) return copy->answer || copy->read_error.empty();
   // Every answer describes its copy. Its rows or entries are of use only if that is the copy which
   // was asked for them: a server that restarts forgets the entries that its copy had taken.
   pb::SalvageAnswer description = answer;

@@ -690,6 +690,21 @@ TEST(Salvage, DoesNotTakeAnUnreadableCopyForAnEmptyOne) {
   site.expect_to_last();
 }
 
+TEST(Salvage, GivesUpOnACopyWhoseReadsFailSlowly) {
+  DamagedSite site;
+  site.kill_all();
+  site.forget(site.rot(site.servers[0], "k100"));
+  site.start_the_last();
+  site.cluster.wait(2s);
+  site.servers[0].set_disk_behaviour(
+      {.min_latency = 200ms, .max_latency = 200ms, .quarantine_is_unreadable = true});
+  // This ends a rescue that would otherwise wait for ever.
+  site.cluster.world().scheduler.after(5min, [&] { site.servers[0].set_disk_behaviour({}); });
+  const admin::AdminResult result = site.rescue();
+  EXPECT_EQ(result.outcome, Outcome::kUnknown);
+  EXPECT_THAT(result.message, HasSubstr("failed to read"));
+}
+
 TEST(Salvage, OutlastsReadErrorsAfterTheCopiesWereExamined) {
   DamagedSite site;
   site.kill_all();
