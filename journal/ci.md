@@ -30,3 +30,34 @@ So it is bound by the compiler: there were seven builds, and clang-tidy parses e
 | Real processes only after all else | It would add their three or four minutes. A lower priority for the rest protects their timing too |
 | Raft's tests with the address sanitizer first, in a lane of their own | Taken. One of them takes 645 s on one core, and began only after the whole build. The first run with the new lanes was still waiting for it at 24 minutes |
 | No tests of `balance`, `group` and `raft` in the build for races | Taken. They start no thread, took up to 400 s each there, and held up the fuzzers behind them |
+
+## At release 0.7.0
+
+The run had grown back to 32 minutes. The aim of 20 was missed: it is bound by the processors, and the largest part is the stories under the address sanitizer, which are 9 to 12 times as slow as plain ones.
+These are sums of the jobs' durations on a busy machine, so they overstate the processor time.
+
+| | Seconds |
+|---|---|
+| Unit tests and stories: address sanitizer, thread sanitizer, plain | 22,200; 2,500; 2,400 |
+| Builds: address, fuzzers, thread, planted bugs | 8,800; 5,600; 4,100; 2,600 |
+| clang-tidy | 20 for one file of `home`, and it read all sources |
+
+| Option | Result |
+|---|---|
+| `-O2` under the address sanitizer | A seed took 13.5 s in place of 14.8, and a story's file 116 s to compile in place of 77. Not taken |
+| `-g0` | 76 s in place of 77. Not taken |
+| Short stacks for allocations | Nothing in one trial, and 11% of a seed in another. Taken, since it finds the same errors |
+| Huge pages for compilers and seeds | 5 to 9% in single trials. Not taken: compacting memory could stall the tests of real processes |
+| clang-tidy only on what has changed since the last release | A third of the files. Taken; `ROAMTREE_LINT_ALL=1` reads all |
+| Planted bugs in their own lane, side by side, from two seeds up | Taken. Most are caught by seed 6, and each had cost at least 32 |
+| Unit tests that use real time after the lanes, not at their low priority | Taken, for their reliability |
+
+### Failures by chance
+
+The tests of real processes were also run in shuffled orders, once with ten at a time on four cores. That run found two things, besides three tests that overload such a machine.
+
+- A test counted keys that another test of its shared cluster also wrote.
+- `rescue` never gave up on a copy that could not be read, if each attempt lasted until the next request came: the server's "busy" counted as progress. It no longer does after a read error.
+
+Reading found tests that had to look before a restore had ended. They now let it run only for moments between looks.
+Four probes were reached in only 2 to 5 of 64 batches of 16 seeds, so any change could have lost one from the 4,096. Directed tests now require them. The fuzzers start from a fixed seed.

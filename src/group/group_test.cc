@@ -176,6 +176,17 @@ TEST_P(RetryTest, NothingIsSealedWhoseRecordsWouldNotFitInAPacket) {
   EXPECT_TRUE(a.seal({"l", ""}, b->id(), 256));
 }
 
+TEST_F(GroupTest, NothingIsSealedThatHasOutgrownItsSlice) {
+  const auto hits = [] { return Probe::counts().at("bound: a slice's growth before its seal"); };
+  const uint64_t before = hits();
+  for (int row = 1; row <= 100; row++) {
+    a.write("k" + std::to_string(row), caller_write(kPut, std::string(2000, 'v'), row));
+  }
+  EXPECT_FALSE(a.seal({"k", ""}, b->id(), 16));
+  EXPECT_GT(hits(), before);
+  EXPECT_TRUE(a.seal({"k", ""}, b->id()));
+}
+
 TEST_F(GroupTest, ACallersIdNamesOneRequestOnOneKey) {
   a.write("k", caller_write(kPut, "v", 1));
   pb::Write conditional = caller_write(kPut, "v", 1);

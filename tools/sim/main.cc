@@ -17,6 +17,15 @@ namespace {
 constexpr int kExitFailed = 1;
 constexpr int kExitBadInput = 2;
 
+// Fewer than one run in 200 reaches these, so even a large batch may miss one by chance. For each,
+// a story or a unit test requires that it is reached, and --require-probes does not.
+const std::set<std::string_view> kProbesOfDirectedTests = {
+    "bound: a slice's growth before its seal",
+    "retirement: a retired target had adopted a slice",
+    "retirement: a retired target had not adopted a slice",
+    "retirement: a replica that had missed it was set aside",
+};
+
 struct Options {
   uint64_t seed = 1;
   size_t runs = 1;
@@ -149,9 +158,12 @@ class Tally {
     print_counts("faults", total_.faults);
     if (options.show_probes) print_counts("probe hits", total_.probes);
     size_t unreached = 0;
+    bool lacks_a_probe = false;
     for (const auto& [name, hits] : total_.probes) {
       if (hits == 0) unreached++;
-      if (hits == 0 && options.require_probes) fmt::print("Never reached: {}\n", name);
+      if (hits > 0 || !options.require_probes || kProbesOfDirectedTests.contains(name)) continue;
+      fmt::print("Never reached: {}\n", name);
+      lacks_a_probe = true;
     }
     fmt::print("Reached {} of {} rare paths in {:.0f} simulated seconds. Trace hash {:016x}.\n",
                total_.probes.size() - unreached, total_.probes.size(), total_.simulated_s,
@@ -161,7 +173,7 @@ class Tally {
       fmt::print("Failed: {}. To watch one: roamtree-sim --kind {} --seed {} --verbose\n",
                  fmt::join(failed_, " "), options.kind, *failed_.begin());
     }
-    return failed_.empty() && (unreached == 0 || !options.require_probes);
+    return failed_.empty() && !lacks_a_probe;
   }
 
  private:

@@ -2,6 +2,7 @@
 // must neither wait for it nor go wrong.
 #include <gtest/gtest.h>
 
+#include "base/probes.h"
 #include "home/group_state_machine.h"
 #include "sim/testing.h"
 
@@ -32,6 +33,11 @@ class Retirement : public testing::Test {
     for (const char* key : {"aisle", "seat map", "stage"}) {
       ASSERT_TRUE(alice.put(key, std::string(2000, 'v')).ok());
     }
+  }
+
+  void must_reach(const std::string& probe) { earlier_hits[probe] = Probe::counts().at(probe); }
+  void TearDown() override {
+    for (const auto& [probe, hits] : earlier_hits) EXPECT_GT(Probe::counts().at(probe), hits);
   }
 
   void move_seats() {
@@ -74,6 +80,7 @@ class Retirement : public testing::Test {
   Servers leavers;
   GroupId doomed{};
   std::map<SimulatedServer*, store::Drive> backups;
+  std::map<std::string, uint64_t> earlier_hits;
 };
 
 TEST_F(Retirement, KeepsRowsHoldsAndRetryRecords) {
@@ -109,6 +116,7 @@ TEST_F(Retirement, ARouteToARetiredGroupCostsNoRetry) {
 }
 
 TEST_F(Retirement, ASourceThatMissedTheAdoptionDropsItsSlice) {
+  must_reach("retirement: a retired target had adopted a slice");
   ASSERT_TRUE(bob.get("seat map").ok());
   const Trap& outcomes = lose_outcomes();
   ASSERT_TRUE(cluster.begin_move(seats, doomed));
@@ -120,6 +128,7 @@ TEST_F(Retirement, ASourceThatMissedTheAdoptionDropsItsSlice) {
 }
 
 TEST_F(Retirement, ASourceWhoseOffersWereLostTakesItsSliceBack) {
+  must_reach("retirement: a retired target had not adopted a slice");
   const Trap& offers = cluster.intercept([&](const Message& message) {
     return is_offer(message) && GroupId{message.move().to_group()} == doomed;
   });
@@ -166,6 +175,7 @@ TEST_F(Retirement, ASourceRestoredFromTheMiddleOfItsMoveDropsItsSlice) {
 }
 
 TEST_F(Retirement, OldDisksThatBringAGroupBackServeNothingAndAreSetAside) {
+  must_reach("retirement: a replica that had missed it was set aside");
   move_seats();
   ASSERT_TRUE(bob.get("seat map").ok());
   back_up(leavers);

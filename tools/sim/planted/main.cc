@@ -14,6 +14,7 @@ int main(int argc, char** argv) {
       {"believe-one-witness", Bug::kBelieveOneWitness},
       {"complete-marks-past-pins", Bug::kCompleteMarksPastPins},
       {"count-ttl-from-group-time", Bug::kCountTtlFromGroupTime},
+      {"unseal-for-retired-target", Bug::kUnsealForRetiredTarget},
       {"close-with-keys", Bug::kCloseWithKeys},
       {"trust-saved-fingerprints", Bug::kTrustSavedFingerprints},
       {"drop-subscriptions-in-move", Bug::kDropSubscriptionsInMove},
