@@ -8,3 +8,4 @@ At 6M a second relays were 68% busy and leaders 59%, and yet the p99 was 250 ms.
 2. Do more relays help there?
 3. Where do the seconds of a cold start go, when relays are already chosen and the hot keys spread?
 4. Do leaders gather sooner, and is the tail shorter, once a spinning server no longer counts as saturated? Only shared hosts show that, and a quarter of the fleet is enough.
+5. What does the release carry, beside the floor and 72a7bf6 at the rates that end its capacity?
