@@ -175,6 +175,20 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [brittle-load-stories](brittle-load-stories.md) | Three stories that fail for some seeds, traced |
 | [bugs-found](bugs-found.md) | What all of those found |
 
+| Also of 0.7.0 | |
+|---|---|
+| [a-rescue-after-a-shrink](a-rescue-after-a-shrink.md) | A rescue after a shrink |
+| [a-standby-keeps-the-good-copy](a-standby-keeps-the-good-copy.md) | A standby keeps the good copy |
+| [asked-and-reached](asked-and-reached.md) | What was asked of 0.7.0, and what was reached |
+| [bulk-yields](bulk-yields.md) | A load or a dump yields to others' short calls |
+| [delayed-frames-look-like-a-queue](delayed-frames-look-like-a-queue.md) | A link's injected delay looked like a queue |
+| [figures-of-0.7.0-on-one-machine](figures-of-0.7.0-on-one-machine.md) | The figures of 0.7.0 on one machine |
+| [installing-the-client](installing-the-client.md) | Installing the client alone |
+| [roles-for-a-prefix](roles-for-a-prefix.md) | Roles for a prefix |
+| [seeds-of-0.7.0](seeds-of-0.7.0.md) | The seeds of 0.7.0, and the size of the code for time |
+| [the-last-millions](the-last-millions.md) | What sets the tail between 3M and 6M |
+| [watchers-catch-up](watchers-catch-up.md) | Four ways in which a watch was late, or ended early |
+
 ## Bugs
 
 The bugs known at commit 2d7bd97, and those found since. L is lost data or a wrong answer, H an outage, X an attack, P a fault in the user's program, and S speed.
