@@ -6,6 +6,7 @@
 #include "net/lineage.h"
 #include "net/permissions.h"
 #include "net/warnings.h"
+#include "net/trial.h"
 
 namespace roamtree::net {
 namespace {
@@ -140,7 +141,7 @@ bool PacketOpener::is_from_outdated_server(Instant now) {
 }
 
 bool PacketOpener::for_each_reply(TakeReply take, std::optional<PassReply> pass) {
-  if (incoming_.for_each_reply(take, pass)) return true;
+  if (incoming_.for_each_reply([&](auto& reply) { trial::note('a', reply.call(), raw(self_), incoming_.packet().sender(), reply.status()); take(reply); }, pass)) return true;
   reject(incoming_from_, "a malformed reply");
   return false;
 }
@@ -152,6 +153,7 @@ bool PacketOpener::for_each_continuation(absl::FunctionRef<void(pb::Continuation
     if (state == links_.end()) return;
     if (state->second.restricted)
       state->second.aliases.apply(*state->second.restricted, continuation);
+    trial::note('q', continuation.call(), raw(self_), incoming_.packet().sender());
     take(continuation);
   });
   if (!parsed) reject(incoming_from_, "a malformed continuation");

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/serialize.h"
 #include "net/fields.h"
+#include "net/trial.h"
 
 namespace roamtree::net {
 namespace {
@@ -78,6 +79,7 @@ void Transport::post(PeerId peer, flow::Urgency urgency, const pb::Continuation&
   // want of the room that its own continuation took.
   finish_reply();
   Peer& recipient = schedule(peer, urgency);
+  trial::note('Q', continuation.call(), raw(self_), raw(peer), continuation.operation_case());
   recipient.continuations++;
   // Anything else may be passed on, and answered by another server.
   recipient.asks |= continuation.relayed() || (address_.empty() && continuation.group() != 0);
@@ -99,6 +101,7 @@ pb::Reply& Transport::reply_into(std::string& replies) {
 
 void Transport::finish_reply() {
   if (reply_for_ == nullptr && diverted_to_ == nullptr) return;
+  trial::note('A', reply_.call(), raw(self_), reply_for_ ? raw(reply_for_->id) : 0, reply_.status());
   if (diverted_to_ != nullptr) {
     reply_.SerializeWithCachedSizesToArray(
         append_field(*diverted_to_, pb::Packet::kRepliesFieldNumber, reply_.ByteSizeLong()));
@@ -115,6 +118,11 @@ void Transport::pass_reply(PeerId peer, flow::Urgency urgency, const EncodedRepl
   Peer& recipient = schedule(peer, urgency);
   uint8_t* room = room_for_answer(recipient, pb::Packet::kRepliesFieldNumber, reply.size());
   if (room != nullptr) reply.write(room);
+  if (trial::traces && room != nullptr && room[0] == 8) {
+    uint64_t call = 0;
+    for (int i = 0; call |= uint64_t(room[1 + i] & 127) << 7 * i, room[1 + i] & 128;) i++;
+    trial::note('A', call, raw(self_), raw(peer));
+  }
 }
 
 void Transport::post_replies(PeerId peer, flow::Urgency urgency, std::string_view replies) {
@@ -203,12 +211,14 @@ Transport::Peer& Transport::schedule(PeerId id, flow::Urgency urgency) {
   return peer;
 }
 
-Duration Transport::gap_to(const Peer& peer) const { return std::max(gap_, peer.needed_gap); }
+Duration Transport::gap_to(const Peer& peer) const {
+  return std::max(peer.address.empty() ? gap_ * trial::answer_gap_percent / 100 : gap_, trial::no_client_gap ? 0ns : peer.needed_gap);
+}
 
 void Transport::set_cluster_gap(Duration gap) {
   cluster_gap_ = gap;
-  gap_ = address_.empty() ? std::max(gap, flow::gap_needed_by_client(meter_.signal())) : gap;
-  network_.set_pace(flow::turn_for(gap_));
+  gap_ = address_.empty() && !trial::no_client_gap ? std::max(gap, flow::gap_needed_by_client(meter_.signal())) : gap;
+  network_.set_pace(trial::turn_us ? Duration(1us * trial::turn_us) : flow::turn_for(gap_));
 }
 
 Instant Transport::next_departure(PeerId peer) const {
@@ -234,6 +244,8 @@ Instant Transport::flush() {
   finish_reply();
   const Instant now = clock_.now();
   flushed_at_ = now;
+  trial::is_server = !address_.empty();
+  trial::tick(now.time_since_epoch() / 1ms);
   if (meter_.end_turn(now, network_.loop_times())) set_cluster_gap(cluster_gap_);
   // All of a turn's calls wait for the packets between replicas, and only a few for any other.
   if (!address_.empty()) {
@@ -259,6 +271,7 @@ Instant Transport::flush() {
     }
     if (peer.asks) peer.unanswered_since = std::min(peer.unanswered_since, now);
     send(peer, now);
+    trial::sent(raw(self_), raw(id));
     peer.sent_at = now;
     if (peer.address.empty() && peer.accepted == kNoLink) forget(id);
     return true;
