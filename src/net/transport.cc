@@ -132,6 +132,10 @@ void Transport::post_replies(PeerId peer, flow::Urgency urgency, std::string_vie
     RT_REACHED("bound: an answer was dropped");
     return;
   }
+  for (FieldReader field(replies); trial::traces && field.next();) {
+    FieldReader inner(field.bytes());
+    if (inner.next()) trial::note('A', inner.value(), raw(self_), raw(peer));
+  }
   recipient.encoded += replies;
   encoded_bytes_ += replies.size();
 }
