@@ -8,6 +8,7 @@
 
 #include "base/ids.h"
 
+namespace roamtree::trial { inline int theft = 0; }
 namespace roamtree::balance {
 namespace {
 
@@ -39,7 +40,7 @@ class Leads {
     for (const auto& [id, share] : stolen) {
       Server& server = servers_[raw(id)];
       server.handicap =
-          static_cast<int>(share / kTellingTheft * static_cast<float>(server.replicas));
+          static_cast<int>(share * (1 + trial::theft) / kTellingTheft * static_cast<float>(server.replicas));
     }
   }
 

@@ -10,6 +10,10 @@
 #include "base/serialize.h"
 #include "flow/signal.h"
 
+namespace roamtree::trial {
+inline int even_shares = 0;
+}
+
 namespace roamtree::balance {
 namespace {
 
@@ -53,6 +57,9 @@ void TopologyPlanner::hear(const pb::Report& report, const pb::Directory& direct
   wait += (std::min(signal.delay(), kLongestCountedDelay) - wait) / kReportsInWait;
   add_to_mean(server.packet_cost, signal.cost(flow::Work::kPacket), is_first);
 
+  static FILE* log = fopen("/tmp/signals", "a");
+  if (server.leads || server.callers.attached() > 0 || server.callers.operations_per_s() > 0)
+    fprintf(log, "%ld %s %d %u %u %.0f %ld %ld %ld %.0f\n", time(nullptr), report.server().address().c_str(), server.leads, server.callers.attached(), server.callers.forwarded_per_s() / 1000, signal.busy * 100, signal.queue / 100us, signal.late / 100us, signal.network / 100us, server.stolen * 100);
   const pb::Topology& topology = directory.topology();
   is_urgent_ |= topology.relays().empty() && !topology.setting().has_relays() &&
                 server.callers.clients() >= settings_.topology.many_clients &&
@@ -171,7 +178,7 @@ std::vector<RelayShare> TopologyPlanner::shares_in(const pb::Topology& topology)
     const auto found = heard_.find(PeerId{relay});
     if (found == heard_.end()) continue;
     const Heard& heard = found->second;
-    shares.push_back({PeerId{relay}, heard.server.callers.attached(), heard.wait});
+    shares.push_back({PeerId{relay}, heard.server.callers.attached(), trial::even_shares ? Duration{} : heard.wait});
   }
   return shares;
 }
