@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+namespace roamtree::trial { inline int marks = 0; }
 namespace roamtree::client {
 namespace {
 
@@ -26,8 +27,8 @@ void Engine::note_reply(const PendingCall::Destination& to, Instant asked_at,
   if (reply.status() == pb::Reply::UNAVAILABLE) return;
   // A home marks its replies. A relay only passes those on, and speaks for itself in its signal.
   // A link marks nothing, so the client does that for it.
-  const bool marked = reply.congested() || reply.status() == pb::Reply::OVERLOADED ||
-                      (to.is_relay && transport_.signal_of(to.server).congested) || is_late ||
+  const bool marked = (reply.congested() && !(trial::marks & 1)) || reply.status() == pb::Reply::OVERLOADED ||
+                      (!(trial::marks & 2) && to.is_relay && transport_.signal_of(to.server).congested) || is_late ||
                       to.is_delayed;
   windows_.answered({to.group, to.is_write}, to.at, marked, heard_at_);
 }

@@ -11,7 +11,7 @@
 #include <vector>
 
 namespace roamtree::trial {
-inline int traces = 0, theft = 0, turn_us = 0, no_client_gap = 0, answer_gap_percent = 100, is_server = 0;
+inline int marks = 0, traces = 0, theft = 0, turn_us = 0, no_client_gap = 0, answer_gap_percent = 100, is_server = 0;
 struct Event { uint64_t us, call; uint32_t self, peer; uint8_t kind, detail; } __attribute__((packed));
 inline std::vector<Event> events;
 inline std::vector<std::pair<uint64_t, uint64_t>> waiting;
@@ -30,7 +30,7 @@ inline void tick(int64_t ms) {
   if (ms < next) return;
   next = ms + 500;
   const int was = traces;
-  if (FILE* f = fopen("/tmp/trial", "r")) { (void)!fscanf(f, "%d %d %d %d %d", &traces, &theft, &turn_us, &no_client_gap, &answer_gap_percent); fclose(f); }
+  if (FILE* f = fopen("/tmp/trial", "r")) { (void)!fscanf(f, "%d %d %d %d %d %d", &traces, &theft, &turn_us, &no_client_gap, &answer_gap_percent, &marks); fclose(f); }
   if (was && !traces && !events.empty()) {
     const int fd = open(("/tmp/trace-" + std::to_string(was)).c_str(), O_WRONLY | O_APPEND | O_CREAT, 0644);
     (void)!write(fd, events.data(), events.size() * sizeof(Event));
