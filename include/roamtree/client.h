@@ -136,6 +136,7 @@ struct AtomicOptions {
   std::optional<RequestId> request_id;
   bool make_request_id = false;
   Timeout timeout;
+  std::function<bool()> should_give_up = {};
 };
 
 struct AddOptions {

@@ -127,6 +127,9 @@ inline constexpr FeatureLevel kForecasts{6};
 // A large store keeps its nodes' fingerprints on disk (store/fingerprint_table.h).
 inline constexpr FeatureLevel kSavedFingerprints{6};
 
+// A step may keep its key's expiry time, or expect one (roamtree/steps.h).
+inline constexpr FeatureLevel kExpirySteps{6};
+
 // A group may have five replicas.
 inline constexpr FeatureLevel kFiveReplicas{6};
 

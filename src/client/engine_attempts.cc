@@ -128,8 +128,9 @@ void Engine::attempt(PendingCall& pending) {
   pending.call->describe(continuation_);
   const walk::Traits traits = walk::traits_of(continuation_);
   pending.kind = traits.heading;
-  if (directory_.get().feature_level() < raw(traits.level) && pending.write.in_doubt.empty()) {
-    return finish_below_level(pending, traits.level);
+  const FeatureLevel level = walk::level_of(continuation_);
+  if (directory_.get().feature_level() < raw(level) && pending.write.in_doubt.empty()) {
+    return finish_below_level(pending, level);
   }
   if (!settings_.may_write && traits.changes_state) {
     return finish(pending, Outcome::kBadInput,

@@ -5,6 +5,15 @@
 
 namespace roamtree::walk {
 
+FeatureLevel level_of(const pb::Continuation& continuation) {
+  const FeatureLevel level = traits_of(continuation).level;
+  if (level < kAtomicWrites) return level;
+  for (StepReader steps(steps_of(continuation)); const auto step = steps.next();) {
+    if (step->kind > StepKind::kGet) return kExpirySteps;
+  }
+  return level;
+}
+
 KeyRanges keys_touched(pb::Write::Kind kind, std::string_view key, std::string_view value) {
   switch (kind) {
     case pb::Write::PUT:

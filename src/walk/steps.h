@@ -17,6 +17,7 @@
 namespace roamtree::walk {
 
 using StepKind = AtomicStep::Kind;
+inline constexpr StepKind kLastStepKind = StepKind::kExpectExpiry;
 
 // The most steps that a claim adds to its caller's and to its inserts.
 inline constexpr uint32_t kStepsBesideRun = 5;
@@ -33,9 +34,10 @@ struct StepView {
   int64_t delta = 0;
   Bounds bounds;
 
-  bool writes() const { return kind <= StepKind::kTouch; }
-  bool has_value() const { return kind <= StepKind::kPut || kind == StepKind::kExpect; }
-  bool has_ttl() const { return writes() && kind != StepKind::kErase; }
+  bool puts() const { return kind <= StepKind::kPut || kind == StepKind::kPutKeepingTtl; }
+  bool writes() const { return kind <= StepKind::kTouch || puts(); }
+  bool has_value() const { return puts() || kind == StepKind::kExpect; }
+  bool has_ttl() const { return kind <= StepKind::kTouch && kind != StepKind::kErase; }
   bool operator==(const StepView&) const = default;
 };
 

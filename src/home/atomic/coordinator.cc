@@ -44,7 +44,7 @@ bool Coordinator::needs_attempt(const pb::Continuation& write) const {
 }
 
 bool Coordinator::begin(pb::Continuation& write, const group::OwnedBranch& owned, Instant now) {
-  if (leadership_.group().level() < walk::traits_of(write).level ||
+  if (leadership_.group().level() < walk::level_of(write) ||
       !leadership_.takes_proposals() || kMostOpenBytes.is_reached_by(bytes_) ||
       bytes_ >= writer_.max_logged_bytes()) {
     return false;
