@@ -15,7 +15,8 @@ async function main(redis) {
   assert.deepStrictEqual(await redis.mget(seat, prefix + 'absent'), ['alice', null]);
   assert.deepStrictEqual(await redis.call('RT.RANGE', seat, '', 1), [[seat, 'alice']]);
   assert.deepStrictEqual(await redis.pipeline().del(seat).exists(seat).exec(), [[null, 1], [null, 0]]);
-  await assert.rejects(redis.multi().set(seat, 'carol').exec(), /no transactions/);
+  assert.deepStrictEqual(await redis.multi().incr(seat).del(seat).exec(), [[null, 1], [null, 1]]);
+  await assert.rejects(redis.multi().set(seat, 'carol').lpush(seat, 'x').exec(), /EXECABORT/);
   assert.strictEqual(await redis.get(seat), null);
 
   // Concurrent calls share the one connection.

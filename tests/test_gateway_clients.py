@@ -66,8 +66,7 @@ def test_redis_py(gateway, key):
     assert client.set(key, "carol", xx=True, get=True) == "alice"
     assert client.mget(key, key + "x") == ["carol", None]
     assert client.pipeline(transaction=False).delete(key).exists(key).execute() == [1, 0]
-    with pytest.raises(redis.ResponseError, match="no transactions"):
-        client.pipeline().set(key, "dave").execute()
+    assert client.pipeline().set(key, "dave").getdel(key).execute() == [True, "dave"]
     assert client.get(key) is None
     assert client.set(key, "erin")
 
@@ -120,14 +119,16 @@ def test_a_failed_scan_gives_phpredis_time_to_begin_reading_before_the_connectio
     assert wire.is_at_end() and time.monotonic() - began >= 0.5
 
 
-def test_phpredis_never_takes_a_write_after_multi_for_a_seat_that_is_taken(gateway, key):
+def test_phpredis_never_takes_a_failed_transaction_for_one_that_lost_a_race(gateway, key):
     program = """
         $redis = new Redis();
         $redis->connect('127.0.0.1', (int)$argv[1]);
         $seat = $argv[2];
-        foreach ([fn() => $redis->multi(), fn() => $redis->set($seat, 'ann', ['NX']),
-                  fn() => $redis->setnx($seat, 'ann'), fn() => $redis->del($seat),
-                  fn() => $redis->rawCommand('DISCARD'), fn() => $redis->setnx($seat, 'bob')] as $call) {
+        $large = array_fill_keys(array_map(fn($n) => $seat . $n, range(1, 40)), str_repeat('v', 16000));
+        $other = array_combine(array_map(fn($name) => $name . 'b', array_keys($large)), $large);
+        foreach ([fn() => $redis->multi()->setnx($seat, 'ann')->lPush($seat, 'x'), fn() => $redis->discard(),
+                  fn() => $redis->multi()->setnx($seat, 'bob')->exec()[0],
+                  fn() => $redis->multi()->mset($large)->mset($other)->exec()] as $call) {
             try {
                 echo var_export($call(), true), ' ';
             } catch (RedisException $error) {
@@ -136,7 +137,7 @@ def test_phpredis_never_takes_a_write_after_multi_for_a_seat_that_is_taken(gatew
         }"""
     output = subprocess.check_output(["php", "-r", program, str(gateway.port), key], text=True,
                                      timeout=TIMEOUT_S)
-    assert output.split() == ["threw"] * 5 + ["true"]
+    assert output.split() == ["threw", "true", "true", "threw"]
 
 
 @pytest.mark.parametrize("call", ["get('seat')", "set('free', 'ann', ['NX'])", "scan($cursor)"])

@@ -57,7 +57,8 @@ void run_gateway(gateway::Settings settings, const ClientOptions& cluster) {
   if (const auto problem = monitor.listen(settings)) throw bad_input("{}", *problem);
   signalled_gateway = &gateway;
   for (const int number : {SIGTERM, SIGINT}) std::signal(number, stop_gateway);
-  spdlog::info("Serving the Redis protocol on {}.", settings.listen);
+  spdlog::info("Serving the Redis protocol on {}{}{}.", settings.listen,
+               settings.listen.empty() || settings.socket.empty() ? "" : " and ", settings.socket);
   gateway.run();
   signalled_gateway = nullptr;
   spdlog::info("Stopped.");

@@ -225,11 +225,19 @@ size_t parse_buffer_mib(std::string_view flag, const std::string& text) {
 void add_gateway(CLI::App& app, ClusterFlags& cluster) {
   const auto settings = std::make_shared<gateway::Settings>();
   CLI::App& command = *app.add_subcommand("gateway", "Serve clients of the Redis protocol");
-  command.callback([&cluster, settings] { run_gateway(*settings, cluster.client_options()); });
+  command.callback([&cluster, &command, settings] {
+    // A port would let in the users whom the socket's permissions keep out.
+    if (!settings->socket.empty() && command.count("--listen") == 0) settings->listen.clear();
+    run_gateway(*settings, cluster.client_options());
+  });
   add_settings_file(command);
   cluster.add_to(command);
   add_parsed(command, "--listen", "HOST:PORT", settings->listen, parse_address,
-             "Where it listens (default: 127.0.0.1:6379)");
+             "Where it listens (default: 127.0.0.1:6379, unless --socket is given)");
+  add_parsed(command, "--socket", "PATH", settings->socket, parse_path,
+             "A Unix socket to listen on, which only the gateway's user may use");
+  add_parsed(command, "--socket-group", "NAME", settings->socket_group, verbatim,
+             "A group whose members may use that socket too");
   // gateway/settings.h says why the switches below are off by default, and when to turn them on.
   add_parsed(command, "--tls", "DIR", settings->tls, parse_path,
              "Speak TLS to clients, with these credentials from `roamtree certs`");

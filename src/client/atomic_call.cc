@@ -47,7 +47,10 @@ class AtomicCall final : public Call {
   // A call that has a `subject`, such as "The add", stands for one operation and not for its steps.
   AtomicCall(std::vector<AtomicStep> steps, AtomicOptions options, Client::Callback done,
              std::string_view subject = "")
-      : steps_(std::move(steps)), options_(std::move(options)), done_(std::move(done)), subject_(subject) {}
+      : steps_(std::move(steps)),
+        options_(std::move(options)),
+        done_(std::move(done)),
+        subject_(subject) {}
 
   std::string input_error() const override {
     if (subject_.empty()) return steps_error(steps_);

@@ -9,6 +9,7 @@
 
 #include "gateway/handlers.h"
 #include "gateway/missing_commands.h"
+#include "gateway/record_job.h"
 
 namespace roamtree::gateway {
 namespace {
@@ -19,13 +20,13 @@ using enum Command::Keys;
 // The commonest come first.
 constexpr auto kCommands = std::to_array<Command>({
     {"get", 2, kRead, kFirst, get, "A key's value"},
-    {"set", -3, kWrite, kFirst, set, "Store a value, with NX, XX or IFEQ, EX or PX, and GET"},
-    {"del", -2, kWrite, kAll, del, "Remove keys, each by itself"},
+    {"set", -3, kWrite, kFirst, set, "Store a value, perhaps on a condition or for a time"},
+    {"del", -2, kWrite, kAll, del, "Remove keys"},
     {"delifeq", 3, kWrite, kFirst, delifeq, "Remove a key only if it holds this value"},
     {"rt.range", -4, kRead, kNone, range, "Keys and values in order: from to limit [REV]"},
     {"rt.once", -4, kWrite, kThird, once, "A write that is safe to repeat: id command key ..."},
-    {"mget", -2, kRead, kAll, mget, "Several keys' values, each read by itself"},
-    {"exists", -2, kRead, kAll, exists, "How many of the keys exist, each read by itself"},
+    {"mget", -2, kRead, kAll, mget, "Several keys' values"},
+    {"exists", -2, kRead, kAll, exists, "How many of the keys exist"},
     {"scan", -2, kRead, kNone, scan, "Keys in order, a page at a time"},
     {"ttl", 2, kRead, kFirst, ttl, "The seconds until a key expires"},
     {"pttl", 2, kRead, kFirst, pttl, "The milliseconds until a key expires"},
@@ -37,6 +38,31 @@ constexpr auto kCommands = std::to_array<Command>({
     {"getset", 3, kWrite, kFirst, getset, "Store a value, and return the one before"},
     {"getdel", 2, kWrite, kFirst, getdel, "Remove a key, and return its value"},
     {"unlink", -2, kWrite, kAll, del, "The same as DEL"},
+    {"incr", 2, kWrite, kFirst, incr, "Add one to a number"},
+    {"incrby", 3, kWrite, kFirst, incrby, "Add to a number"},
+    {"decr", 2, kWrite, kFirst, decr, "Subtract one from a number"},
+    {"decrby", 3, kWrite, kFirst, decrby, "Subtract from a number"},
+    {"incrbyfloat", 3, kWrite, kFirst, incrbyfloat, "Add to a number that may have a fraction"},
+    {"expire", -3, kWrite, kFirst, expire, "Have a key expire after so many seconds"},
+    {"pexpire", -3, kWrite, kFirst, pexpire, "Have a key expire after so many milliseconds"},
+    {"expireat", -3, kWrite, kFirst, expireat, "Have a key expire at a time in seconds"},
+    {"pexpireat", -3, kWrite, kFirst, pexpireat, "Have a key expire at a time in milliseconds"},
+    {"expiretime", 2, kRead, kFirst, expiretime, "When a key expires, in seconds"},
+    {"pexpiretime", 2, kRead, kFirst, pexpiretime, "When a key expires, in milliseconds"},
+    {"persist", 2, kWrite, kFirst, persist, "Make a key permanent"},
+    {"getex", -2, kWrite, kFirst, getex, "Return a key's value, and change when it expires"},
+    {"mset", -3, kWrite, kPairs, mset, "Store several values at one instant"},
+    {"msetnx", -3, kWrite, kPairs, msetnx, "The same, only if all the keys are absent"},
+    {"multi", 1, kConnection, kNone, multi, "Begin to queue a transaction"},
+    {"exec", 1, kConnection, kNone, exec, "Run the queued commands at one instant"},
+    {"discard", 1, kConnection, kNone, discard, "Forget the queued commands"},
+    {"watch", -2, kRead, kAll, watch, "Let EXEC run only if these keys are still as they are now"},
+    {"unwatch", 1, kConnection, kNone, unwatch, "Forget the watched keys"},
+    {"rt.claim", -7, kWrite, kNone, claim,
+     "Insert adjacent keys: count value SPAN prefix first last"},
+    {"rt.take", -3, kWrite, kNone, take, "Remove and return the first rows: from to [limit]"},
+    {"rt.count", 3, kRead, kNone, count_range, "The number of keys in a range: from to"},
+    {"rt.watch", -3, kRead, kNone, watch_range, "The changes to a range: from to [RESUME token]"},
     {"rt.id", 1, kConnection, kNone, new_id, "A new request ID for RT.ONCE"},
     {"rt.overlap", -1, kConnection, kNone, overlap, "Which commands run together: none|reads|all"},
     {"ping", -1, kConnection, kNone, ping, "Whether the gateway reaches its cluster"},
@@ -50,19 +76,6 @@ constexpr auto kCommands = std::to_array<Command>({
     {"config", -2, kConnection, kNone, config, "Only GET"},
     {"command", -1, kConnection, kNone, describe_commands, "The commands that there are"},
 });
-
-// Clients send a whole transaction without waiting to hear that MULTI has failed. Its writes must
-// not then be run one by one. None of these errors has the code ERR, which phpredis turns into the
-// same `false` as a seat that is taken.
-void reject_transactions(std::string_view name, Context& context) {
-  if (is_word(name, "multi")) {
-    context.in_transaction = true;
-    throw Rejection("EXECABORT roamtree has no transactions: use a pipeline without MULTI");
-  }
-  if (!is_word(name, "exec") && !is_word(name, "discard")) return;
-  context.in_transaction = false;
-  throw Rejection("EXECABORT roamtree has no transactions, and wrote nothing since MULTI");
-}
 
 // A web page can make a browser post to loopback, and the lines of its body would be commands.
 void reject_browsers(std::string_view name, Context& context) {
@@ -81,7 +94,7 @@ bool is_another_library(std::string_view name) {
 // phpredis does not name itself, but it speaks only RESP2, and spells its commands in capitals. At
 // an error in reply to one of these it does not throw. Its mget() and keys() return `false`, which
 // reads as absent keys. A scan ends as if it were complete, and the error's text is taken for the
-// next command's reply.
+// next command's reply. Its exec() returns `false`, as if a watched key had changed.
 bool might_mislead_phpredis(std::string_view name, const Context& context) {
   constexpr auto kNames =
       std::to_array<std::string_view>({"MGET", "KEYS", "SCAN", "HSCAN", "SSCAN", "ZSCAN"});
@@ -90,6 +103,7 @@ bool might_mislead_phpredis(std::string_view name, const Context& context) {
   }
   const bool is_silent =
       std::ranges::count(kNames, name) > 0 ||
+      (name == "EXEC" && context.multi.is_open() && !context.multi.is_spoilt()) ||
       (find_command(name) == nullptr && is_among(name, kMissingWithSilentErrors));
   return is_silent && !is_another_library(context.library);
 }
@@ -116,11 +130,46 @@ void check_access(const Command& command, const Context& context) {
   if (context.shared_state.settings.has_read_only_credentials) {
     throw Rejection("NOPERM This gateway's credentials are read-only.");
   }
-  if (context.in_transaction) {
-    throw Rejection(
-        "EXECABORT roamtree has no transactions, and this connection has sent MULTI; it may "
-        "write again after EXEC or DISCARD, or connect again");
+}
+
+// Takes the command's name. Throws a Rejection unless the connection may send such a command.
+const Command& take_command(Arguments& arguments, Context& context) {
+  const int words = static_cast<int>(arguments.left());
+  const std::string name = arguments.take();
+  const Command* command = find_command(name);
+  if (command == nullptr) reject_browsers(name, context);
+  if (!context.authenticated && (command == nullptr || command->access != kBeforeAuth)) {
+    throw Rejection("NOAUTH Authentication required.");
   }
+  if (command == nullptr) throw unknown_command(name);
+  if (command->arity < 0 ? words < -command->arity : words != command->arity) {
+    throw Rejection(fmt::format("ERR wrong number of arguments for '{}' command", command->name));
+  }
+  check_access(*command, context);
+  return *command;
+}
+
+// As in Redis, a command with bad arguments is queued, and fails alone when the others run.
+Job plan_for_queue(const Command& command, Arguments& arguments, Context& context) {
+  if (command.access == kBeforeAuth || command.plan == client || command.plan == overlap) {
+    throw unsupported("A command that changes the connection cannot be part of a transaction.");
+  }
+  try {
+    return command.plan(arguments, context);
+  } catch (const Rejection& rejection) {
+    const std::string_view error = rejection.what();
+    if (error.starts_with("UNSUPPORTED") || error.starts_with("NOPERM")) throw;
+    return {.reply = reply::error(error)};
+  }
+}
+
+// For a command that comes after MULTI.
+Job plan_in_transaction(Arguments& arguments, size_t bytes, Context& context) {
+  const Command& command = take_command(arguments, context);
+  if (is_among(command.name, " multi exec discard watch quit "))
+    return command.plan(arguments, context);
+  context.multi.queue(plan_for_queue(command, arguments, context), bytes);
+  return {.reply = reply::status("QUEUED")};
 }
 
 }  // namespace
@@ -137,23 +186,35 @@ bool may_log_in(const Words& words) {
   return is_word(words.front(), "auth") || (is_word(words.front(), "hello") && words.size() > 2);
 }
 
+size_t bytes_of(const Words& words) {
+  size_t bytes = 0;
+  for (const std::string& word : words) bytes += word.size() + sizeof(AtomicStep);
+  const bool has_call_for_each =
+      words.size() > 2 && is_among(words.front(), " mget del unlink exists watch ");
+  return bytes + sizeof(Call) * (has_call_for_each ? words.size() : 1);
+}
+
+bool may_write(const Context& context) {
+  return !context.read_only && !context.shared_state.settings.has_read_only_credentials;
+}
+
 Job plan_next_command(Arguments& arguments, Context& context) {
-  const int words = static_cast<int>(arguments.left());
-  const std::string name = arguments.take();
-  const Command* command = find_command(name);
-  if (command == nullptr) reject_browsers(name, context);
-  if (!context.authenticated && (command == nullptr || command->access != kBeforeAuth)) {
-    throw Rejection("NOAUTH Authentication required.");
+  return take_command(arguments, context).plan(arguments, context);
+}
+
+std::string run_on(View& view, Words words, bool may_write, SharedState& shared_state) {
+  Context context{.shared_state = shared_state, .authenticated = true};
+  Arguments arguments(std::move(words));
+  const Command& command = take_command(arguments, context);
+  if (command.access == kWrite && !may_write) throw Rejection("NOPERM This script may only read.");
+  const bool names_keys = command.keys != kNone && command.plan != watch && command.plan != once;
+  if (!names_keys && !is_among(command.name, " ping echo select ")) {
+    throw unsupported(fmt::format("A script cannot call '{}' in roamtree.", command.name));
   }
-  if (command == nullptr) {
-    reject_transactions(name, context);
-    throw unknown_command(name);
-  }
-  if (command->arity < 0 ? words < -command->arity : words != command->arity) {
-    throw Rejection(fmt::format("ERR wrong number of arguments for '{}' command", command->name));
-  }
-  check_access(*command, context);
-  return command->plan(arguments, context);
+  std::string reply = run_on(view, command.plan(arguments, context));
+  // An error is a minus sign, its text, and the two bytes that end a line.
+  if (reply.starts_with('-')) throw Rejection(reply.substr(1, reply.size() - 3));
+  return reply;
 }
 
 Job plan_for_fault(const RequestReader& reader, const Context& context) {
@@ -166,15 +227,18 @@ Job plan_for_fault(const RequestReader& reader, const Context& context) {
 Job plan(Words words, Context& context) {
   const bool fails_by_closing =
       might_mislead_phpredis(words.front(), context) && has_the_form_of_phpredis(words);
+  const size_t bytes = context.multi.is_open() ? bytes_of(words) : 0;
   Arguments arguments(std::move(words));
   try {
-    Job job = plan_next_command(arguments, context);
+    Job job = context.multi.is_open() ? plan_in_transaction(arguments, bytes, context)
+                                      : plan_next_command(arguments, context);
     job.fails_by_closing = fails_by_closing;
     if (job.calls.empty()) return job;
     job.runs_alone =
         context.overlap == Overlap::kNone || (context.overlap == Overlap::kReads && job.is_write());
     return job;
   } catch (const Rejection& rejection) {
+    if (context.multi.is_open()) context.multi.spoil();
     return {.reply = reply::error(rejection.what()), .fails_by_closing = fails_by_closing};
   }
 }

@@ -11,6 +11,7 @@
 #include "gateway/arguments.h"
 #include "gateway/cursors.h"
 #include "gateway/job.h"
+#include "gateway/multi.h"
 #include "gateway/resp.h"
 #include "gateway/settings.h"
 #include "gateway/view.h"
@@ -54,15 +55,14 @@ struct Context {
   int wrong_passwords = 0;
   // Set if the role in the client's certificate does not allow writes.
   bool read_only = false;
-  // Between a MULTI, which is refused, and its EXEC or DISCARD.
-  bool in_transaction = false;
+  Multi multi;
   // Nothing after this command is read.
   bool closing = false;
 };
 
 struct Command {
   enum class Access { kBeforeAuth, kConnection, kRead, kWrite };
-  enum class Keys { kNone, kFirst, kAll, kThird };
+  enum class Keys { kNone, kFirst, kAll, kPairs, kThird };
 
   std::string_view name;
   // The number of words, name included, as COMMAND reports it. An arity of -n means at least n.
@@ -78,6 +78,8 @@ std::span<const Command> all_commands();
 // Ignores case. Returns null if there is no such command.
 const Command* find_command(std::string_view name);
 
+// Roughly the memory that the job for these words takes.
+size_t bytes_of(const Words& words);
 // Whether planning these words might compare a password.
 bool may_log_in(const Words& words);
 

@@ -25,12 +25,6 @@ const Allowance& allowance(const Context& context) {
   return context.authenticated ? kUsersAllowance : kStrangersAllowance;
 }
 
-size_t bytes_of(const Words& words) {
-  size_t bytes = 0;
-  for (const std::string& word : words) bytes += word.size() + sizeof(Call);
-  return bytes;
-}
-
 WrongGuess hash_of(const Words& words) {
   std::string encoded;
   for (const std::string& word : words) encoded += reply::bulk(word);
@@ -74,6 +68,7 @@ void Conversation::wind_down(std::string_view reason) {
 void Conversation::abandon() {
   wind_down("the client has gone");
   pipeline_.discard_replies();
+  context_.multi = {};
   // Assigning an empty string would keep the memory.
   const RequestReader reader = std::exchange(reader_, {});
   const std::string output = std::exchange(output_, {});
@@ -125,7 +120,7 @@ void Conversation::add(Words words) {
 
 size_t Conversation::buffered_bytes() const {
   return reader_.bytes() + (login_ ? bytes_of(*login_) : 0) + pipeline_.bytes() +
-         output_.capacity();
+         context_.multi.bytes() + output_.capacity();
 }
 
 bool Conversation::is_backed_up() const {

@@ -15,12 +15,13 @@ using testing::IsEmpty;
 using testing::MatchesRegex;
 using testing::StartsWith;
 
-// Plays the client and the cluster. A scan goes by the key that it starts from.
+// Plays the client and the cluster. A scan goes by the key that it starts from. The cluster
+// takes no transaction, so each job goes on to make its own calls.
 class ConversationTest : public testing::Test {
  protected:
   void send(std::string_view lines) {
     conversation.receive(lines);
-    conversation.advance();
+    advance();
   }
 
   std::vector<std::string> running() const {
@@ -35,7 +36,7 @@ class ConversationTest : public testing::Test {
     const Ticket ticket = call->ticket;
     calls.erase(call);
     conversation.complete(ticket, std::move(result));
-    conversation.advance();
+    advance();
   }
 
   void let_reads_overlap() {
@@ -46,8 +47,16 @@ class ConversationTest : public testing::Test {
   std::string replies() {
     std::string output(conversation.output());
     conversation.consume_output(output.size());
-    conversation.advance();
+    advance();
     return output;
+  }
+
+  void advance() {
+    for (conversation.advance(); !transactions.empty(); conversation.advance()) {
+      for (const Ticket ticket : std::exchange(transactions, {})) {
+        conversation.complete(ticket, {.outcome = Outcome::kBadInput});
+      }
+    }
   }
 
   struct Running {
@@ -55,8 +64,11 @@ class ConversationTest : public testing::Test {
     std::string key;
   };
   std::vector<Running> calls;
+  std::vector<Ticket> transactions;
   SharedState shared_state{{}, Random(1)};
   Conversation conversation{shared_state, 1, [this](Ticket ticket, const Call& call) {
+                              if (call.kind == Call::Kind::kTransaction)
+                                return transactions.push_back(ticket);
                               calls.push_back({ticket, call.key + call.scan.from});
                             }};
 };
@@ -72,10 +84,20 @@ TEST_F(ConversationTest, WhileOthersHaveSpentTheBudgetOfRowsOnlyOneKeyIsReadAtAT
   EXPECT_TRUE(conversation.waits_for_budget());
 
   shared_state.rows.used = 0;
-  conversation.advance();
+  advance();
   answer("c");
   answer("d");
   EXPECT_EQ(shared_state.rows.used, 0);
+}
+
+TEST_F(ConversationTest, WaitingCommandsShareATransactionAndItsDoubt) {
+  conversation.receive("SET a 1\nGET b\nINCR c\nDEL d\nPING\n");
+  conversation.advance();
+  ASSERT_EQ(transactions.size(), 1);
+  EXPECT_THAT(running(), IsEmpty());
+  conversation.complete(std::exchange(transactions, {}).front(), {.outcome = Outcome::kUnknown});
+  advance();
+  EXPECT_THAT(replies(), MatchesRegex("-UNKNOWN.*-REFUSED.*-UNKNOWN.*-UNKNOWN.*-REFUSED.*"));
 }
 
 TEST_F(ConversationTest, APageThatIsCostlyToMatchEndsEarlyAndTheNextGoesOnFromThere) {

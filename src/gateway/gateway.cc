@@ -48,6 +48,8 @@ constexpr Duration kPingTimeout = 2s;
 std::optional<std::string> check_settings(const Settings& settings) {
   const bool has_tls = !settings.tls.empty();
   if (settings.client_certificates && !has_tls) return "--client-certificates needs --tls too.";
+  if (settings.socket.empty() && !settings.socket_group.empty())
+    return "--socket-group needs --socket too.";
   const bool is_locked = has_tls && (settings.client_certificates || !settings.password.empty());
   if (is_locked || settings.insecure || !net::is_exposed(settings.listen)) return std::nullopt;
   return fmt::format(
@@ -157,6 +159,13 @@ Gateway::Gateway(Settings settings, ClientOptions cluster)
                  [this](Origin origin, Result result) {
                    hand_back({origin, std::move(result)});
                  }),
+      transactor_(clock_,
+                  [this](Call call, Timeout timeout, Client::Callback then) {
+                    make_call(client_, std::move(call), timeout,
+                              [this, then = std::move(then)](Result result) {
+                                hand_back({.result = std::move(result), .then = then});
+                              });
+                  }),
       client_(std::move(cluster)) {}
 
 std::optional<std::string> Gateway::listen() {
@@ -165,18 +174,28 @@ std::optional<std::string> Gateway::listen() {
   if (const auto* problem = std::get_if<std::string>(&tls)) return *problem;
   tls_ = std::get<TlsContext>(tls);
   if (tls_) handshakes_ = std::make_unique<net::HandshakeWorker>([this] { poller_.wake(); });
-  auto listener = net::listen_on(shared_state_.settings.listen);
-  if (const auto* problem = std::get_if<std::string>(&listener)) return *problem;
-  listener_ = std::get<net::Descriptor>(std::move(listener));
-  if (!poller_.watch(listener_, kListenerTag)) return "The kernel has no room for another socket.";
+  const Settings& settings = shared_state_.settings;
+  if (!settings.socket.empty()) {
+    if (auto problem = unix_listener_.listen(settings.socket, settings.socket_group))
+      return problem;
+  }
+  if (!settings.listen.empty()) {
+    auto listener = net::listen_on(settings.listen);
+    if (const auto* problem = std::get_if<std::string>(&listener)) return *problem;
+    listener_ = std::get<net::Descriptor>(std::move(listener));
+  }
+  for (const net::Descriptor* socket : {&std::as_const(listener_), &unix_listener_.socket()}) {
+    if (*socket && !poller_.watch(*socket, kListenerTag))
+      return "The kernel has no room for another socket.";
+  }
   return std::nullopt;
 }
 
 void Gateway::run() {
-  while (listener_ || (!connections_.empty() && clock_.now() < abandon_at_)) {
+  while (is_listening() || (!connections_.empty() && clock_.now() < abandon_at_)) {
     wait();
     if (tls_) clock_watch_.look(clock_.now());
-    if (stopping_ && listener_) wind_down();
+    if (stopping_ && is_listening()) wind_down();
     if (may_accept_) accept_waiting();
     sequencer_.note_backlog(std::exchange(had_backlog_, may_accept_) || may_accept_);
     sequencer_.start_added();
@@ -247,15 +266,14 @@ size_t Gateway::take_events(Duration timeout) {
 
 void Gateway::accept_waiting() {
   for (int accepts = 0; accepts < kMostAcceptsPerTurn; accepts++) {
-    net::Endpoint from;
-    net::Descriptor socket =
-        net::accept_from(listener_, from, shared_state_.settings.client_timeout);
+    std::string host;
+    bool is_local = false;
+    net::Descriptor socket = accept_next(host, is_local);
     // Accepting also stops if descriptors have run out. The next sweep tries again.
     may_accept_ = socket || errno == ECONNABORTED;
     if (!socket) return;
-    std::string host = from.address().host;
     if (has_room_for(host) && make_room(socket, host)) {
-      admit(std::move(socket), std::move(host));
+      admit(std::move(socket), std::move(host), is_local);
       continue;
     }
     shared_state_.counters.connections_rejected++;
@@ -267,6 +285,22 @@ void Gateway::accept_waiting() {
           host);
     }
   }
+}
+
+// If neither listener has a connection, the reason is in errno.
+net::Descriptor Gateway::accept_next(std::string& host, bool& is_local) {
+  prefers_local_ = !prefers_local_;
+  for (const bool local : {prefers_local_, !prefers_local_}) {
+    if (!(local ? unix_listener_.socket() : listener_)) continue;
+    is_local = local;
+    net::Endpoint from;
+    net::Descriptor socket =
+        local ? unix_listener_.accept(host)
+              : net::accept_from(listener_, from, shared_state_.settings.client_timeout);
+    if (socket && !local) host = from.address().host;
+    if (socket || errno == ECONNABORTED) return socket;
+  }
+  return {};
 }
 
 bool Gateway::has_room_for(const std::string& host) const {
@@ -296,15 +330,17 @@ bool Gateway::make_room(net::Descriptor& socket, const std::string& host) {
   return fits();
 }
 
-void Gateway::admit(net::Descriptor socket, std::string host) {
+void Gateway::admit(net::Descriptor socket, std::string host, bool is_local) {
   const uint64_t id = ++shared_state_.counters.connections;
   if (!poller_.watch(socket, id)) return;
   connections_by_host_[host]++;
   const auto start_call = [this, id](Ticket ticket, Call call) {
     sequencer_.add(id, ticket, std::move(call));
   };
-  Stream stream =
-      tls_ ? Stream(std::move(socket), *tls_, *handshakes_, host, id) : Stream(std::move(socket));
+  // Nobody can overhear a Unix socket, so it needs TLS only to see certificates.
+  const bool has_tls = tls_ && (!is_local || shared_state_.settings.client_certificates);
+  Stream stream = has_tls ? Stream(std::move(socket), *tls_, *handshakes_, host, id)
+                          : Stream(std::move(socket));
   connections_[id] = std::make_unique<Connection>(std::move(stream), std::move(host), shared_state_,
                                                   id, start_call, clock_.now());
   count(id, *connections_[id], clock_.now());
@@ -317,22 +353,11 @@ void Gateway::note_departure(uint64_t id, const Connection& connection) {
 
 void Gateway::start(Origin origin, Call call, Timeout timeout) {
   const auto done = [this, origin](Result result) { hand_back({origin, std::move(result)}); };
-  call.write.timeout = timeout;
-  call.scan.timeout = timeout;
-  switch (call.kind) {
-    case Call::Kind::kGet:
-      return client_.get(std::move(call.key), {.timeout = timeout}, done);
-    case Call::Kind::kScan:
-      return client_.scan(std::move(call.scan), done);
-    case Call::Kind::kInsert:
-      return client_.insert(std::move(call.key), std::move(call.value), call.write, done);
-    case Call::Kind::kPut:
-      return client_.put(std::move(call.key), std::move(call.value), call.write, done);
-    case Call::Kind::kErase:
-      return client_.erase(std::move(call.key), call.write, done);
-    case Call::Kind::kPing:
-      return client_.ping(ping_timeout(), done);
+  if (call.kind == Call::Kind::kTransaction) {
+    return transactor_.start(std::move(call), timeout.value_or(call_timeout_), done);
   }
+  if (call.kind == Call::Kind::kPing) timeout = ping_timeout();
+  make_call(client_, std::move(call), timeout, done);
 }
 
 // Runs on the library's thread.
@@ -350,7 +375,11 @@ void Gateway::take_completions() {
   std::vector<Completion> completions = std::exchange(completions_, {});
   lock.unlock();
   const Instant now = clock_.now();
-  for (auto& [origin, result] : completions) {
+  for (auto& [origin, result, then] : completions) {
+    if (then) {
+      then(std::move(result));
+      continue;
+    }
     sequencer_.note_end(origin);
     const uint64_t id = origin.connection;
     Connection& connection = *connections_.at(id);
@@ -494,7 +523,7 @@ void Gateway::drop_fullest() {
 void Gateway::drop_overdue() {
   const Instant now = clock_.now();
   sweep_at_ = now + kSweepInterval;
-  may_accept_ = static_cast<bool>(listener_);
+  may_accept_ = is_listening();
   for (const auto& [id, connection] : connections_) {
     if (connection->is_overdue(now)) drop(id);
   }
@@ -502,6 +531,7 @@ void Gateway::drop_overdue() {
 
 void Gateway::wind_down() {
   listener_ = {};
+  unix_listener_.close();
   may_accept_ = false;
   abandon_at_ = clock_.now() + call_timeout_ + kLastWords;
   for (const auto& [id, connection] : connections_) {

@@ -4,6 +4,7 @@
 // (commands.h), and waits in its connection's Pipeline (pipeline.h) until its calls to the library
 // may start. A Conversation (conversation.h) ties those last three together, with no I/O. On
 // their way to the library, the calls of all connections pass the Sequencer (sequencer.h).
+// The Transactor (transactor.h) turns each transaction among them into reads and a commit.
 //
 // One thread serves every connection, and the library's own thread hands results back to it. Each
 // turn takes what has come from both sides, and writes once to each connection that has new
@@ -35,6 +36,8 @@
 #include "gateway/sequencer.h"
 #include "gateway/strangers.h"
 #include "gateway/stream.h"
+#include "gateway/transactor.h"
+#include "gateway/unix_listener.h"
 #include "net/clock_watch.h"
 #include "net/fair_queue.h"
 #include "net/poller.h"
@@ -125,17 +128,21 @@ class Gateway {
   struct Completion {
     Origin origin;
     Result result;
+    // If set, the call was the transactor's, and has no origin.
+    Client::Callback then;
   };
 
   Duration ping_timeout() const;
+  bool is_listening() const { return listener_ || unix_listener_.socket(); }
   void take_snapshot();
   void wait();
   // Polls once, and returns how many events there were.
   size_t take_events(Duration timeout);
   void accept_waiting();
+  net::Descriptor accept_next(std::string& host, bool& is_local);
   bool has_room_for(const std::string& host) const;
   bool make_room(net::Descriptor& socket, const std::string& host);
-  void admit(net::Descriptor socket, std::string host);
+  void admit(net::Descriptor socket, std::string host, bool is_local);
   void start(Origin origin, Call call, Timeout timeout);
   void note_departure(uint64_t id, const Connection& connection);
   void hand_back(Completion completion);
@@ -159,6 +166,9 @@ class Gateway {
   // Null without TLS. It outlives the connections, which may have steps in it.
   std::unique_ptr<net::HandshakeWorker> handshakes_;
   net::Descriptor listener_;
+  UnixListener unix_listener_;
+  // The two listeners take turns.
+  bool prefers_local_ = false;
   bool may_accept_ = false;
   // Whether the last turn left connections waiting to be accepted.
   bool had_backlog_ = false;
@@ -193,6 +203,7 @@ class Gateway {
 
   const Duration call_timeout_;
   Sequencer sequencer_;
+  Transactor transactor_;
   // The client is declared last, so that its callbacks have stopped before the other members are
   // destroyed.
   Client client_;

@@ -10,14 +10,14 @@ namespace roamtree::gateway {
 Job get(Arguments& arguments, Context& context);
 Job mget(Arguments& arguments, Context& context);
 Job exists(Arguments& arguments, Context& context);
-Job ttl(Arguments& arguments, Context& context);
-Job pttl(Arguments& arguments, Context& context);
 Job type(Arguments& arguments, Context& context);
 Job length(Arguments& arguments, Context& context);
 Job set(Arguments& arguments, Context& context);
 Job setnx(Arguments& arguments, Context& context);
 Job setex(Arguments& arguments, Context& context);
 Job psetex(Arguments& arguments, Context& context);
+Job mset(Arguments& arguments, Context& context);
+Job msetnx(Arguments& arguments, Context& context);
 Job getset(Arguments& arguments, Context& context);
 Job del(Arguments& arguments, Context& context);
 Job delifeq(Arguments& arguments, Context& context);
@@ -25,9 +25,43 @@ Job getdel(Arguments& arguments, Context& context);
 Job once(Arguments& arguments, Context& context);
 Job new_id(Arguments& arguments, Context& context);
 
+// The commands that read and change when a key expires (expiry_commands.cc).
+Job ttl(Arguments& arguments, Context& context);
+Job pttl(Arguments& arguments, Context& context);
+Job expiretime(Arguments& arguments, Context& context);
+Job pexpiretime(Arguments& arguments, Context& context);
+Job expire(Arguments& arguments, Context& context);
+Job pexpire(Arguments& arguments, Context& context);
+Job expireat(Arguments& arguments, Context& context);
+Job pexpireat(Arguments& arguments, Context& context);
+Job persist(Arguments& arguments, Context& context);
+Job getex(Arguments& arguments, Context& context);
+
+// The commands that add to a number (counter_commands.cc).
+Job incr(Arguments& arguments, Context& context);
+Job decr(Arguments& arguments, Context& context);
+Job incrby(Arguments& arguments, Context& context);
+Job decrby(Arguments& arguments, Context& context);
+Job incrbyfloat(Arguments& arguments, Context& context);
+
+// The commands of a transaction (multi.cc).
+Job multi(Arguments& arguments, Context& context);
+Job exec(Arguments& arguments, Context& context);
+Job discard(Arguments& arguments, Context& context);
+Job watch(Arguments& arguments, Context& context);
+Job unwatch(Arguments& arguments, Context& context);
+
+// The library's other operations on ranges (range_commands.cc).
+Job claim(Arguments& arguments, Context& context);
+Job take(Arguments& arguments, Context& context);
+Job count_range(Arguments& arguments, Context& context);
+Job watch_range(Arguments& arguments, Context& context);
+
 // The commands that read keys in order (scan_commands.cc).
 Job scan(Arguments& arguments, Context& context);
 Job range(Arguments& arguments, Context& context);
+// The rows of the first result, as pairs.
+std::string render_rows(std::span<const Result> results);
 
 // The commands that set a connection up, or end it (connection_commands.cc).
 Job hello(Arguments& arguments, Context& context);

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/keys.h"
-#include "roamtree/client.h"
+#include "gateway/call.h"
 
 namespace roamtree::gateway {
 
@@ -27,33 +27,6 @@ struct RowBudget {
   bool is_spent() const { return used >= limit; }
 };
 
-struct Call {
-  enum class Kind { kGet, kScan, kInsert, kPut, kErase, kPing };
-
-  Kind kind = Kind::kGet;
-  std::string key;
-  std::string value;
-  WriteOptions write;
-  ScanOptions scan;
-
-  bool is_write() const {
-    return kind == Kind::kInsert || kind == Kind::kPut || kind == Kind::kErase;
-  }
-  // Whether it reads or erases a row that is too large to exist. Its result is then kNo.
-  bool is_for_impossible_row() const {
-    if (kind != Kind::kGet && kind != Kind::kErase) return false;
-    return !is_key(key) || (write.if_value && write.if_value->size() > kMaxValueBytes);
-  }
-  // The keys that it may read or write. There are none for a ping, and a scan's bounds may enclose
-  // nothing.
-  std::optional<KeyRange> range() const {
-    if (kind == Kind::kPing) return std::nullopt;
-    if (kind != Kind::kScan) return KeyRange{key, successor_of(key)};
-    if (!is_below(scan.from, scan.to)) return std::nullopt;
-    return KeyRange{scan.from, scan.to};
-  }
-};
-
 // Names one call of one of a connection's jobs.
 struct Ticket {
   uint64_t job = 0;
@@ -67,6 +40,9 @@ struct Job {
   std::function<std::string(std::span<const Result>)> render;
   // If not, the values in the results are dropped after each wave.
   bool needs_values = true;
+  // Whether it can run on a View, as part of a transaction (record_job.h). If it has several calls,
+  // that is how they are made at one instant.
+  bool fits_view = false;
   // The reply of a job that has no calls.
   std::string reply;
   // Whether the job waits for the jobs before it, and those after it wait for it.
@@ -75,6 +51,9 @@ struct Job {
   bool fails_by_closing = false;
 
   bool is_write() const { return !calls.empty() && calls.front().is_write(); }
+  void append_keys(std::vector<std::string>& keys) const {
+    for (const Call& call : calls) keys.insert(keys.end(), call.keys().begin(), call.keys().end());
+  }
 };
 
 }  // namespace roamtree::gateway

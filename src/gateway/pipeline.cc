@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/prefixes.h"
+#include "gateway/record_job.h"
 #include "gateway/resp.h"
 
 namespace roamtree::gateway {
@@ -15,6 +16,18 @@ namespace {
 // Enough to have kMaxRows in flight. Further commands wait in the socket, which slows their sender.
 constexpr size_t kMaxJobs = kMaxRows;
 constexpr size_t kMaxBytes = 1 << 20;
+// A transaction takes about as long as three writes, so fewer jobs are quicker one by one.
+constexpr size_t kFewestJoined = 4;
+// A key takes at most three steps of a commit.
+constexpr size_t kMostJoinedRows = kMaxSteps / 3;
+
+// Whether a transaction failed where its calls may yet succeed separately: it was too large or too
+// contended, or needed rights or a feature level that they may not.
+bool may_succeed_apart(const Result& result) {
+  return result.outcome == Outcome::kNo || result.outcome == Outcome::kBadInput ||
+         (result.outcome == Outcome::kRefused &&
+          result.message.find("needs feature level") != std::string::npos);
+}
 
 const Result* find(std::span<const Result> results, Outcome outcome) {
   const auto found = std::ranges::find(results, outcome, &Result::outcome);
@@ -28,15 +41,17 @@ std::string reply_to(const Job& job, std::span<const Result> results) {
   }
   const Result* bad = find(results, Outcome::kBadInput);
   const Result* failed = bad != nullptr ? bad : find(results, Outcome::kRefused);
-  if (failed == nullptr) return job.render(results);
+  // A step that found no number has an error of its own in Redis.
+  if (failed == nullptr || failed->failed_step > 0) return job.render(results);
   if (job.is_write() && find(results, Outcome::kDone) != nullptr) {
     return reply::error("PARTIAL Only some of the keys were removed. " + failed->message);
   }
   if (bad == nullptr) return reply::error("REFUSED " + failed->message);
   if (Prefixes::is_refusal(bad->message)) return reply::error("NOPERM " + bad->message);
-  // Redis has no request IDs, and would have run any other command that gets this far.
-  const bool has_id = job.calls.front().write.request_id.has_value();
-  return reply::error((has_id ? "ERR " : "UNSUPPORTED ") + bad->message);
+  // Redis has no request IDs or ranges, and would have run any other command that gets this far.
+  const Call& call = job.calls.front();
+  const bool is_ours = call.write.request_id || call.kind == Call::Kind::kRanges;
+  return reply::error((is_ours ? "ERR " : "UNSUPPORTED ") + bad->message);
 }
 
 }  // namespace
@@ -45,9 +60,10 @@ void Pipeline::add(Job job, size_t bytes) {
   RT_CHECK(!in_doubt_ && !broken_off_);
   Entry entry{.bytes = bytes + job.reply.size(), .is_finished = job.calls.empty()};
   for (const Call& call : job.calls) {
-    entry.rows += call.kind == Call::Kind::kScan ? call.scan.limit : 1;
+    entry.rows += call.rows();
     if (job.runs_alone) continue;
-    if (std::optional<KeyRange> range = call.range()) entry.ranges.push_back(std::move(*range));
+    for (const std::string& key : call.keys()) entry.ranges.push_back({key, successor_of(key)});
+    for (KeyRange& range : call.ranges()) entry.ranges.push_back(std::move(range));
   }
   entry.rows = std::min(entry.rows, kMaxRows);
   entry.job = std::move(job);
@@ -58,17 +74,94 @@ void Pipeline::add(Job job, size_t bytes) {
 bool Pipeline::is_full() const { return entries_.size() >= kMaxJobs || bytes_ >= kMaxBytes; }
 
 void Pipeline::start_ready(const StartCall& start) {
-  for (; started_ < entries_.size() && may_start(entries_[started_]); started_++) {
+  while (started_ < entries_.size() && may_start(entries_[started_])) {
     Entry& entry = entries_[started_];
     may_close_ += entry.job.fails_by_closing;
-    if (entry.job.calls.empty()) continue;
-    running_++;
-    one_runs_alone_ = entry.job.runs_alone;
-    rows_ += entry.rows;
-    budget_.used += entry.rows;
-    for (const KeyRange& range : entry.ranges) busy_.emplace(range.low, range.high);
-    entry.results.reserve(entry.job.calls.size());
-    start_wave(first_job_ + started_, start);
+    const size_t count = count_joinable();
+    if (count > 0) {
+      start_joined(count, start);
+    } else if (!entry.job.calls.empty()) {
+      note_start(entry);
+      start_wave(first_job_ + started_, start);
+    }
+    started_ += std::max<size_t>(count, 1);
+  }
+}
+
+size_t Pipeline::count_joinable() const {
+  size_t count = 0;
+  size_t rows = 0;
+  for (const Entry& entry : entries_ | std::views::drop(started_)) {
+    rows += entry.rows;
+    const Job& job = entry.job;
+    if (!job.fits_view || !job.runs_alone || job.fails_by_closing || !entry.may_join_others) break;
+    // A view would answer it without asking the cluster.
+    if (job.calls.front().kind == Call::Kind::kPing) break;
+    if (rows > kMostJoinedRows || rows_ + rows > kMaxRows || budget_.used + rows > budget_.limit)
+      break;
+    count++;
+  }
+  if (count >= kFewestJoined) return count;
+  const Entry& first = entries_[started_];
+  const size_t calls = first.job.calls.size();
+  return first.job.fits_view && calls > 1 && calls <= kMaxSteps ? 1 : 0;
+}
+
+void Pipeline::note_start(Entry& entry) {
+  running_++;
+  one_runs_alone_ = entry.job.runs_alone;
+  rows_ += entry.rows;
+  budget_.used += entry.rows;
+  for (const KeyRange& range : entry.ranges) busy_.emplace(range.low, range.high);
+  entry.results.reserve(entry.job.calls.size());
+}
+
+void Pipeline::note_stop(const Entry& entry) {
+  running_--;
+  budget_.used -= entry.rows;
+  for (const KeyRange& range : entry.ranges) busy_.erase(range.low);
+}
+
+void Pipeline::start_joined(size_t count, const StartCall& start) {
+  std::vector<std::string> keys;
+  std::vector<Body> bodies;
+  bool may_write = false;
+  for (size_t index = 0; index < count; index++) {
+    Entry& entry = entries_[started_ + index];
+    note_start(entry);
+    entry.job.append_keys(keys);
+    may_write |= entry.job.is_write();
+    // An entry stays where it is until its call has ended.
+    bodies.emplace_back([&job = entry.job](View& view) { return run_on(view, job); });
+  }
+  entries_[started_].joined = count;
+  start({first_job_ + started_, 0},
+        Call::transaction(std::move(keys), may_write, std::move(bodies)));
+}
+
+void Pipeline::complete_joined(uint64_t job, const Result& result, const StartCall& start) {
+  const size_t first = job - first_job_;
+  const size_t count = std::exchange(entries_[first].joined, 0);
+  if (may_succeed_apart(result)) {
+    if (count == 1) return start_wave(job, start);
+    // They ran alone, so they are the last that started.
+    for (; started_ > first; started_--) {
+      Entry& entry = entries_[started_ - 1];
+      note_stop(entry);
+      rows_ -= entry.rows;
+      entry.may_join_others = false;
+    }
+    if (discards_replies_) refuse_waiting("the client has gone");
+    return;
+  }
+  for (size_t index = 0; index < count; index++) {
+    Entry& entry = entries_[first + index];
+    const bool is_harmless = result.outcome == Outcome::kUnknown && !entry.job.is_write();
+    entry.results = {
+        {.outcome = is_harmless ? Outcome::kRefused : result.outcome, .message = result.message}};
+    if (result.ok()) entry.results.front().value = result.rows[index].value;
+    entry.job.render = [](Results results) { return results.front().value.value_or(""); };
+    finish(entry);
   }
 }
 
@@ -118,6 +211,7 @@ bool Pipeline::is_busy(const KeyRange& range) const {
 
 void Pipeline::complete(Ticket ticket, Result result, const StartCall& start) {
   Entry& entry = entries_.at(ticket.job - first_job_);
+  if (entry.joined > 0) return complete_joined(ticket.job, result, start);
   entry.results.at(ticket.call) = std::move(result);
   if (--entry.results_missing > 0) return;
   if (end_wave(entry)) return start_wave(ticket.job, start);
@@ -127,9 +221,7 @@ void Pipeline::complete(Ticket ticket, Result result, const StartCall& start) {
 void Pipeline::finish(Entry& entry) {
   entry.is_finished = true;
   bytes_ -= std::exchange(entry.value_bytes, 0);
-  running_--;
-  budget_.used -= entry.rows;
-  for (const KeyRange& range : entry.ranges) busy_.erase(range.low);
+  note_stop(entry);
   const std::vector<Result> results = std::move(entry.results);
   if (!discards_replies_) entry.job.reply = reply_to(entry.job, results);
   entry.bytes += entry.job.reply.size();

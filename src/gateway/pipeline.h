@@ -3,6 +3,9 @@
 //
 // - Jobs start in order, and replies leave in order.
 // - Two running jobs never touch the same key, and no job overlaps one that runs alone.
+// - Jobs that would each run alone may instead be *joined* in one transaction. That keeps their
+//   order, since they all happen at one instant. So are the calls of one job, such as an MGET. If
+//   the cluster cannot take that transaction, nothing has changed, and they start again separately.
 // - No job starts after a write has ended in "unknown", since that write might yet come after it.
 // - A job that fails by closing gets no reply, nor does any behind it. So no write starts behind it
 //   until its reply has left, or a client that sends unanswered commands again would write twice.
@@ -68,10 +71,19 @@ class Pipeline {
     // The size of the values that earlier waves have found.
     size_t value_bytes = 0;
     bool is_finished = false;
+    // How many jobs, from this one on, are in its transaction. Zero if it makes its own calls.
+    size_t joined = 0;
+    bool may_join_others = true;
   };
 
   bool may_start(const Entry& entry) const;
   bool is_busy(const KeyRange& range) const;
+  // How many of the next jobs to start should be joined, which may be none.
+  size_t count_joinable() const;
+  void note_start(Entry& entry);
+  void note_stop(const Entry& entry);
+  void start_joined(size_t count, const StartCall& start);
+  void complete_joined(uint64_t job, const Result& result, const StartCall& start);
   void start_wave(uint64_t job, const StartCall& start);
   // Returns whether the job may go on.
   bool end_wave(Entry& entry);

@@ -75,6 +75,9 @@ std::string integer(int64_t number);
 std::string bulk(std::string_view bytes);
 void append_bulk(std::string& out, std::string_view bytes);
 std::string null(Protocol protocol);
+inline std::string null_array(Protocol protocol) {
+  return protocol == Protocol::kResp2 ? "*-1\r\n" : null(protocol);
+}
 std::string bulk_or_null(const std::optional<std::string>& bytes, Protocol protocol);
 std::string array(size_t elements);
 std::string map(size_t pairs, Protocol protocol);

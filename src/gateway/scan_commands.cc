@@ -69,6 +69,8 @@ std::string render_page(const Rows& rows, const Page& page, Cursors& cursors) {
   return reply::array(2) + reply::bulk(cursor) + reply::array(count) + keys;
 }
 
+}  // namespace
+
 std::string render_rows(std::span<const Result> results) {
   std::string rows = reply::array(results.front().rows.size());
   const std::string pair = reply::array(2);
@@ -79,8 +81,6 @@ std::string render_rows(std::span<const Result> results) {
   }
   return rows;
 }
-
-}  // namespace
 
 Job scan(Arguments& arguments, Context& context) {
   const std::string cursor = arguments.take();

@@ -25,26 +25,28 @@ void KeyUses::note(const Origin& origin, const Call& call) {
     *this = {};
     latest_forgotten_ = origin.number;
   }
-  if (call.kind == Call::Kind::kScan) {
-    if (std::optional<KeyRange> range = call.range())
-      scans_.emplace_back(std::move(*range), origin);
-    return;
-  }
-  Use& use = keys_[absl::HashOf(call.key)];
-  if (use.connection != origin.connection) use.latest_by_another = use.latest;
-  use.connection = origin.connection;
-  use.latest = origin.number;
+  of_any_key_.note(origin);
+  for (KeyRange& range : call.ranges()) scans_.emplace_back(std::move(range), origin);
+  for (const std::string& key : call.keys()) keys_[absl::HashOf(key)].note(origin);
 }
 
-bool KeyUses::by_another_since(uint64_t number, uint64_t connection, const std::string& key) const {
+void KeyUses::Use::note(const Origin& origin) {
+  latest_by_another = latest_not_by(origin.connection);
+  connection = origin.connection;
+  latest = origin.number;
+}
+
+bool KeyUses::by_another_since(uint64_t number, uint64_t connection, const Call& call) const {
   if (latest_forgotten_ > number) return true;
-  if (const auto found = keys_.find(absl::HashOf(key)); found != keys_.end()) {
-    const Use& use = found->second;
-    if ((use.connection == connection ? use.latest_by_another : use.latest) > number) return true;
-  }
-  return std::ranges::any_of(scans_, [&](const auto& scan) {
-    const auto& [range, origin] = scan;
-    return origin.number > number && origin.connection != connection && range.contains(key);
+  // Hashes do not tell which keys are in a range.
+  if (call.on_ranges) return of_any_key_.latest_not_by(connection) > number;
+  return std::ranges::any_of(call.keys(), [&](const std::string& key) {
+    const auto found = keys_.find(absl::HashOf(key));
+    if (found != keys_.end() && found->second.latest_not_by(connection) > number) return true;
+    return std::ranges::any_of(scans_, [&](const auto& scan) {
+      const auto& [range, origin] = scan;
+      return origin.number > number && origin.connection != connection && range.contains(key);
+    });
   });
 }
 
@@ -66,9 +68,14 @@ void Sequencer::start_added() {
 void Sequencer::note_slow_writes(Instant now) {
   for (auto write = writes_.lower_bound(first_recent_);
        write != writes_.end() && now - write->second.since >= kLateAfter; ++write) {
-    late_.emplace(write->second.key, write->first);
+    note_late(write->first, write->second);
     first_recent_ = write->first + 1;
   }
+}
+
+void Sequencer::note_late(uint64_t number, const Write& write) {
+  for (const std::string& key : write.keys) late_.emplace(key, number);
+  if (!write.ranges.empty()) late_in_ranges_.insert(number);
 }
 
 void Sequencer::judge(Waiting waiting) {
@@ -87,16 +94,21 @@ bool Sequencer::may_mislead(const Waiting& write) const {
   const auto departed = departed_.find(write.origin.connection);
   if (departed == departed_.end()) return false;
   return departed->second.how == Departure::kGone ||
-         uses_.by_another_since(departed->second.after, write.origin.connection, write.call.key);
+         uses_.by_another_since(departed->second.after, write.origin.connection, write.call);
 }
 
 void Sequencer::add_write(Waiting& waiting) {
   const Origin& origin = waiting.origin;
   const auto has_departed =
       std::make_shared<std::atomic<bool>>(departed_.contains(origin.connection));
-  if (*has_departed) late_.emplace(waiting.call.key, origin.number);
-  writes_.emplace_hint(writes_.end(), origin.number,
-                       Write{origin.connection, waiting.call.key, waiting.since, has_departed, {}});
+  const std::span<const std::string> keys = waiting.call.keys();
+  Write write{.connection = origin.connection,
+              .ranges = waiting.call.ranges(),
+              .since = waiting.since,
+              .has_departed = has_departed};
+  write.keys.assign(keys.begin(), keys.end());
+  if (*has_departed) note_late(origin.number, write);
+  writes_.emplace_hint(writes_.end(), origin.number, std::move(write));
   waiting.call.write.should_give_up = [has_departed, &clock = clock_, since = waiting.since] {
     return *has_departed && clock.now() - since >= kTimeForDeparted;
   };
@@ -111,16 +123,30 @@ void Sequencer::start_or_wait(Waiting waiting, Timeout timeout) {
   start_(waiting.origin, std::move(waiting.call), timeout);
 }
 
-// Of several writes it finds the last, which is the likeliest to end last.
 Sequencer::Write* Sequencer::late_write_before(const Waiting& waiting) {
-  if (late_.empty()) return nullptr;
-  const std::optional<KeyRange> range = waiting.call.range();
-  if (!range) return nullptr;
-  for (auto first = late_.lower_bound({range->low, 0});
-       first != late_.end() && range->contains(first->first);
+  if (late_.empty() && late_in_ranges_.empty()) return nullptr;
+  for (const std::string& key : waiting.call.keys()) {
+    if (Write* write = late_write_in({key, successor_of(key)}, waiting.origin.number)) return write;
+  }
+  for (const KeyRange& range : waiting.call.ranges()) {
+    if (Write* write = late_write_in(range, waiting.origin.number)) return write;
+  }
+  return nullptr;
+}
+
+// Of several writes to a key it finds the last, which is the likeliest to end last.
+Sequencer::Write* Sequencer::late_write_in(const KeyRange& range, uint64_t before) {
+  for (auto first = late_.lower_bound({range.low, 0});
+       first != late_.end() && range.contains(first->first);
        first = late_.upper_bound({first->first, UINT64_MAX})) {
-    if (first->second >= waiting.origin.number) continue;
-    return &writes_.at(std::prev(late_.lower_bound({first->first, waiting.origin.number}))->second);
+    if (first->second >= before) continue;
+    return &writes_.at(std::prev(late_.lower_bound({first->first, before}))->second);
+  }
+  for (auto number = late_in_ranges_.lower_bound(before); number != late_in_ranges_.begin();) {
+    Write& write = writes_.at(*--number);
+    const auto next = std::ranges::partition_point(
+        write.ranges, [&](const KeyRange& each) { return !is_below(range.low, each.high); });
+    if (next != write.ranges.end() && is_below(next->low, range.high)) return &write;
   }
   return nullptr;
 }
@@ -130,7 +156,8 @@ void Sequencer::note_end(const Origin& origin) {
   if (found == writes_.end()) return;
   Write ended = std::move(found->second);
   writes_.erase(found);
-  if (!late_.empty()) late_.erase({ended.key, origin.number});
+  for (std::string& key : ended.keys) late_.erase({std::move(key), origin.number});
+  late_in_ranges_.erase(origin.number);
   for (Waiting& waiting : ended.followers) {
     const Duration left = timeout_ - (clock_.now() - waiting.since);
     start_or_wait(std::move(waiting), std::chrono::floor<std::chrono::milliseconds>(left));
@@ -151,7 +178,7 @@ void Sequencer::note_departure(uint64_t connection, Departure departure) {
   for (const auto& [number, write] : writes_) {
     if (write.connection != connection) continue;
     *write.has_departed = true;
-    late_.emplace(write.key, number);
+    note_late(number, write);
   }
 }
 

@@ -22,6 +22,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <atomic>
 #include <cstdint>
@@ -52,16 +53,23 @@ struct Origin {
 class KeyUses {
  public:
   void note(const Origin& origin, const Call& call);
-  // Whether a call of another connection, with a number above `number`, has used the key.
-  bool by_another_since(uint64_t number, uint64_t connection, const std::string& key) const;
+  // Whether a call of another connection, with a number above `number`, may have used any key of
+  // this call.
+  bool by_another_since(uint64_t number, uint64_t connection, const Call& call) const;
 
  private:
   struct Use {
+    void note(const Origin& origin);
+    uint64_t latest_not_by(uint64_t user) const {
+      return connection == user ? latest_by_another : latest;
+    }
+
     uint64_t connection = 0;
     uint64_t latest = 0;
     uint64_t latest_by_another = 0;
   };
 
+  Use of_any_key_;
   // By the key's hash.
   absl::flat_hash_map<size_t, Use> keys_;
   std::vector<std::pair<KeyRange, Origin>> scans_;
@@ -101,7 +109,8 @@ class Sequencer {
   // A write that is running, or waits for another.
   struct Write {
     uint64_t connection = 0;
-    std::string key;
+    absl::InlinedVector<std::string, 1> keys;
+    KeyRanges ranges;
     Instant since{};
     // The library's thread reads this.
     std::shared_ptr<std::atomic<bool>> has_departed;
@@ -115,12 +124,14 @@ class Sequencer {
 
   bool needs_uses() const { return backlog_after_ || !departed_.empty(); }
   void note_slow_writes(Instant now);
+  void note_late(uint64_t number, const Write& write);
   void judge(Waiting waiting);
   bool may_mislead(const Waiting& write) const;
   void add_write(Waiting& waiting);
   void start_or_wait(Waiting waiting, Timeout timeout);
   // Returns null if the call need not wait.
   Write* late_write_before(const Waiting& waiting);
+  Write* late_write_in(const KeyRange& range, uint64_t before);
 
   const Duration timeout_;
   const Clock& clock_;
@@ -133,6 +144,8 @@ class Sequencer {
   absl::btree_map<uint64_t, Write> writes_;
   // The keys and numbers of the late writes. All writes below `first_recent_` are late.
   absl::btree_set<std::pair<std::string, uint64_t>> late_;
+  // The numbers of the late writes to ranges.
+  absl::btree_set<uint64_t> late_in_ranges_;
   uint64_t first_recent_ = 0;
   absl::flat_hash_map<uint64_t, Departed> departed_;
   // The number of the last call before the backlog, if there is one.

@@ -26,7 +26,14 @@ std::optional<Overlap> parse_overlap(std::string_view name);
 std::string_view name_of(Overlap overlap);
 
 struct Settings {
+  // Empty for no TCP port.
   std::string listen = "127.0.0.1:6379";
+  // The path of a Unix socket, or empty. It keeps the machine's other users out, and is cheaper
+  // than TCP (journal/gateway-transactions.md). It is off because clients look for the port. Turn
+  // it on for a gateway that serves only its own machine.
+  std::string socket;
+  // The group whose members may use that socket, besides the gateway's own user. Empty for none.
+  std::string socket_group;
   // Listens beyond loopback without TLS and a way to know the clients, which suits clients that can
   // do neither. It saves the cost of TLS, given below (journal/gateway.md). It is off because
   // whoever connects then has all the gateway's rights. Turn it on only in a network that no

@@ -43,13 +43,14 @@ class View {
   const std::optional<std::string>& value(std::string_view key);
   // Empty if the key is permanent or absent.
   Ttl ttl(std::string_view key);
+  std::optional<WallTime> expires_at(std::string_view key);
   // Whether the key has that value, and expires at that time.
   bool holds(std::string_view key, const Record& record);
 
   void put(std::string_view key, std::string value, Ttl ttl);
   // Like `put`, but a key that is present keeps its expiry time.
   void put_keeping_ttl(std::string_view key, std::string value);
-  // Returns whether the key is present, and otherwise does nothing.
+  // Returns whether the key is present, and otherwise does nothing. A time of zero erases it.
   bool touch(std::string_view key, Ttl ttl);
   void erase(std::string_view key);
 
@@ -61,12 +62,16 @@ class View {
 
  private:
   struct Draft {
+    void add_write(const std::string& key, std::vector<AtomicStep>& steps) const;
+
     std::optional<std::string> value;
     Ttl ttl;
     bool has_new_value = false;
     bool has_new_ttl = false;
   };
   struct Slot {
+    void add_expectations(const std::string& key, std::vector<AtomicStep>& steps) const;
+
     Record read;
     Draft draft;
     // Which parts of `read` some reply or write depends on.
@@ -84,6 +89,8 @@ class View {
   bool lacked_ttl_ = false;
 };
 
+// Now, by the gateway's own clock.
+WallTime wall_time();
 // Throws a Rejection unless such a row can be stored.
 void check_row(std::string_view key, std::string_view value);
 

@@ -84,7 +84,8 @@ void skip_reply(std::string_view& output) {
   const char mark = output.front();
   const std::string rest(output.substr(1, end - 1));
   output.remove_prefix(end + 2);
-  if (mark == '$' && rest != "-1") {
+  if (rest == "-1") return;
+  if (mark == '$') {
     RT_CHECK(output.substr(std::stoul(rest)).starts_with("\r\n"));
     output.remove_prefix(std::stoul(rest) + 2);
   } else if (mark == '*' || mark == '%') {
@@ -100,6 +101,14 @@ Result make_result(const Call& call, Random& random) {
   Result result{.outcome = static_cast<Outcome>(random.below(random.chance(0.1) ? 5 : 2))};
   if (random.chance(0.5)) result.value = call.key;
   if (call.kind == Call::Kind::kScan) result.rows.push_back({call.scan.from + "a", "value"});
+  if (call.kind != Call::Kind::kTransaction) return result;
+  if (result.outcome == Outcome::kNo && call.bodies.size() == 1) result.outcome = Outcome::kDone;
+  View view;
+  for (const std::string& key : call.keys()) {
+    view.load(key, random.chance(0.5) ? Record{.value = key} : Record{});
+  }
+  for (const Body& body : call.bodies) result.rows.push_back({.value = view.run(body)});
+  RT_CHECK(!view.has_writes() || !view.steps(call.keys()).empty());
   return result;
 }
 
@@ -163,7 +172,7 @@ void converse(std::string_view stream, size_t piece_bytes, Settings settings, Ra
     // connection with no reply.
     RT_CHECK(replies <= shared_state.counters.commands);
     const auto may_close = [](std::string_view name) {
-      return name.ends_with("SCAN") || name == "KEYS" || name == "MGET" ||
+      return name.ends_with("SCAN") || name == "KEYS" || name == "MGET" || name == "EXEC" ||
              (is_among(name, kMissingWithSilentErrors) &&
               absl::AsciiStrToUpper(std::string(name)) == name);
     };
