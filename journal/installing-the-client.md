@@ -24,3 +24,8 @@ The client's layers are now added before the server's. The order alone used to k
 
 `std::string first(client.scan({}).rows[0].key)` is safe, and does not compile. Allowing it would also allow `std::string_view first = client.scan({}).rows[0].key`,
 which dangles, whether the index gives a view or a whole `Row`. The changelog names the form.
+
+## A shallow clone is no source for pip
+
+pip clones with `--filter=blob:none`. Given a `file://` URL of a shallow clone, git 2.39 then started fetches within fetches, 12,000 processes in eight minutes.
+So the test makes a whole repository of its own, and never points pip at the checkout.

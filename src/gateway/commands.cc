@@ -75,6 +75,11 @@ constexpr auto kCommands = std::to_array<Command>({
     {"info", -1, kConnection, kNone, info, "About this gateway"},
     {"config", -2, kConnection, kNone, config, "Only GET"},
     {"command", -1, kConnection, kNone, describe_commands, "The commands that there are"},
+    {"eval", -3, kRead, kNone, eval, "Run a Lua script on the keys that it declares"},
+    {"evalsha", -3, kRead, kNone, evalsha, "Run a script that this gateway has been sent"},
+    {"eval_ro", -3, kRead, kNone, eval_read_only, "EVAL of a script that may only read"},
+    {"evalsha_ro", -3, kRead, kNone, evalsha_read_only, "EVALSHA of a script that may only read"},
+    {"script", -2, kConnection, kNone, script, "LOAD, EXISTS or FLUSH"},
 });
 
 // A web page can make a browser post to loopback, and the lines of its body would be commands.

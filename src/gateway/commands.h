@@ -13,6 +13,7 @@
 #include "gateway/job.h"
 #include "gateway/multi.h"
 #include "gateway/resp.h"
+#include "gateway/script_cache.h"
 #include "gateway/settings.h"
 #include "gateway/view.h"
 
@@ -35,6 +36,7 @@ struct SharedState {
 
   const Settings settings;
   Cursors cursors;
+  ScriptCache scripts;
   RowBudget rows{.limit = settings.max_rows_in_flight};
   Counters counters;
 };

@@ -63,6 +63,13 @@ Job range(Arguments& arguments, Context& context);
 // The rows of the first result, as pairs.
 std::string render_rows(std::span<const Result> results);
 
+// The commands that run and keep Lua scripts (script_commands.cc).
+Job eval(Arguments& arguments, Context& context);
+Job evalsha(Arguments& arguments, Context& context);
+Job eval_read_only(Arguments& arguments, Context& context);
+Job evalsha_read_only(Arguments& arguments, Context& context);
+Job script(Arguments& arguments, Context& context);
+
 // The commands that set a connection up, or end it (connection_commands.cc).
 Job hello(Arguments& arguments, Context& context);
 Job auth(Arguments& arguments, Context& context);

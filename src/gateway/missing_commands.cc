@@ -12,7 +12,7 @@ namespace {
 constexpr std::string_view kCommandsOfRedis =
     " acl append asking bgrewriteaof bgsave bitcount bitfield bitfield_ro bitop bitpos blmove"
     " blmpop blpop brpop brpoplpush bzmpop bzpopmax bzpopmin cluster copy dbsize debug delex"
-    " digest dump eval eval_ro evalsha evalsha_ro failover fcall fcall_ro flushall flushdb"
+    " digest dump failover fcall fcall_ro flushall flushdb"
     " function geoadd geodist geohash geopos georadius georadius_ro georadiusbymember"
     " georadiusbymember_ro geosearch geosearchstore getbit getrange hdel hexists hexpire"
     " hexpireat hexpiretime hget hgetall hgetdel hgetex hincrby hincrbyfloat hkeys hlen hmget"
@@ -21,7 +21,7 @@ constexpr std::string_view kCommandsOfRedis =
     " lpos lpush lpushx lrange lrem lset ltrim memory migrate module monitor move msetex object"
     " pfadd pfcount pfdebug pfmerge pfselftest psubscribe psync publish pubsub punsubscribe"
     " randomkey readonly readwrite rename renamenx replconf replicaof reset restore"
-    " restore-asking role rpop rpoplpush rpush rpushx sadd save scard script sdiff sdiffstore"
+    " restore-asking role rpop rpoplpush rpush rpushx sadd save scard sdiff sdiffstore"
     " setbit setrange shutdown sinter sintercard sinterstore sismember slaveof slowlog smembers"
     " smismember smove sort sort_ro spop spublish srandmember srem sscan ssubscribe subscribe"
     " substr sunion sunionstore sunsubscribe swapdb sync time touch unsubscribe wait waitaof"
