@@ -25,4 +25,4 @@ At 6M a second relays were 68% busy and leaders 59%, and yet the p99 was 250 ms.
 On a quarter of the fleet at 1.1M, 3093864b and all five changes took turns for 28 s each. Lookups' p50 and p99 were 37 and 358, **25 and 127**, 35 and 192, **25 and 263**.
 The last run had 213 errors, and 2,282 in its warm-up; the others had none. A hand-over in a surge is suspected. The changes' own shares are not known, and c8f455c4 came later.
 
-**Question 5 has no answer.** The runs were started, but the machines were lost before their results had been copied.
+**What the release carries beside 72a7bf6 has no answer.** The runs were started, but the machines were lost before their results had been copied.
