@@ -31,7 +31,7 @@ inline constexpr FeatureLevel kFirstFeatureLevel{0};
 inline constexpr FeatureLevel kOldestFeatureLevel{3};
 inline constexpr char kOldestRelease[] = "0.4.0";
 // The newest that this program knows.
-inline constexpr FeatureLevel kNewestFeatureLevel{6};
+inline constexpr FeatureLevel kNewestFeatureLevel{7};
 
 // The format number for files that programs below `level` must refuse. A program refuses any format
 // number above its own.
