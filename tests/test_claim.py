@@ -55,6 +55,18 @@ def test_its_steps_happen_with_it_or_stop_it(spread, key, tmp_path):
     assert claim(spread, [(b, "01", "09")], 2, "x", "--with", steps).stdout == seats(b, 5, 6)
 
 
+@pytest.mark.parametrize("text", ["", "\n\r\n", "\ufeff"], ids=["empty", "blank-lines", "only-a-mark"])
+def test_a_file_with_no_step_sells_nothing(cluster, key, tmp_path, text):
+    steps, spans = tmp_path / "steps", tmp_path / "spans"
+    steps.write_text(text)
+    spans.write_text(text_of((key, "01", "09")))
+    for source in steps, "-":
+        for words in ("claim", spans, 2, "x", "--with", source), ("atomic", source):
+            for command in words, ("explain", *words):
+                assert_one_sentence(cluster(*command, stdin=text, expect=BAD_INPUT), "no step")
+    cluster("get", key + "01", expect=NO)
+
+
 def test_rivals_each_get_a_run(spread, key):
     spans = [(prefix, "01", "20") for prefix in apart(spread, key)]
     with concurrent.futures.ThreadPoolExecutor(15) as pool:

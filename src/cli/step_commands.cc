@@ -27,10 +27,6 @@ struct TouchRequest : RecordRequest {
 void atomic(Client& client, const AtomicRequest& request) {
   const auto options = identified(AtomicOptions{}, request.request_id);
   const StepFile file(request.path);
-  // A program that was to write the steps may have failed, and that must not look like a sale.
-  if (file.steps().empty()) {
-    throw bad_input("There is no step in {}; give 1 to {}.", file.source().name(), kMaxSteps);
-  }
   const Result result = client.atomic(file.steps(), options);
   if (result.outcome != Outcome::kBadInput) file.source().print_doubt();
   file.report_failed_step(result);

@@ -114,6 +114,10 @@ std::string_view cause_of_no(const AtomicStep& step, const Result& result) {
 StepFile::StepFile(const std::string& path) : source_(path) {
   // One step past the limit is enough to be refused, so an endless input ends too.
   while (steps_.size() <= kMaxSteps && source_.next()) steps_.push_back(read_step(source_));
+  // A program that was to write the steps may have failed, and that must not look like a sale.
+  if (steps_.empty()) {
+    throw bad_input("There is no step in {}; give 1 to {}.", source_.name(), kMaxSteps);
+  }
   const std::string error = client::steps_error(steps_);
   if (!error.empty()) throw Failure(Outcome::kBadInput, source_.name_line("Step", error));
 }

@@ -12,7 +12,8 @@ namespace roamtree::cli {
 
 class StepFile {
  public:
-  // Throws a Failure that names the line, if a step does not parse or is past a limit.
+  // Throws a Failure that names the line, if a step does not parse or is past a limit. A file
+  // with no step is refused too.
   explicit StepFile(const std::string& path);
 
   const std::vector<AtomicStep>& steps() const { return steps_; }
