@@ -41,3 +41,10 @@ def test_each_key_comes_from_the_newest_orphan(new_fleet, new_cluster, tmp_path)
 def test_a_folder_without_replicas_is_refused(tmp_path):
     assert_one_sentence(roamtree("backup-orphans", tmp_path, expect=BAD_INPUT), "No replica")
     assert_one_sentence(roamtree("backup-orphans", tmp_path / "absent", expect=BAD_INPUT), "absent")
+
+
+def test_a_folders_name_is_not_taken_for_a_list(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    for name in "a", "b", "c":
+        (tmp_path / name).mkdir()
+    assert_one_sentence(roamtree("backup-orphans", "c", "[a,b]", expect=BAD_INPUT), "[a,b]")

@@ -169,11 +169,20 @@ def test_certs_never_gives_more_than_was_meant(tmp_path):
     for flags, word in [("--role read-write --name marketing", "have prefixes"),
                         ("--role read-write --name x --write ''", "1 to"),
                         ("--role read-write --name x --read " + "a" * 1025, "1 to"),
+                        ("--role read-write --name x --write my shop/", "'shop/' is not understood"),
+                        ("--role read-write --name x --host '[a,b]'", "--host cannot be"),
                         ("--role read-only --name x --write a", "--role read-write"),
                         ("--role operator --name x --read a", "--role read-write"),
                         ("--role read-only --read a", "--name"),
                         ("--role read-only --name x --read a --host h", "--host")]:
         assert_one_sentence(roamtree("certs", "--dir", tmp_path, *shlex.split(flags), expect=BAD_INPUT), word)
+
+
+@pytest.mark.parametrize("prefix", ["[a]", "[a,b]", "[]", "[[a]]", "a,b", "++", "{}", "%%", '"a"'])
+def test_certs_grants_a_prefix_as_it_was_typed(tmp_path, prefix):
+    holder = ("certs", "--dir", tmp_path, "--role", "read-write", "--name", "shop")
+    assert f"(write:{prefix})" in roamtree(*holder, "--write", prefix).stdout
+    assert f"(read:{prefix} read:z/)" in roamtree(*holder, f"--read={prefix}", "--read", "z/").stdout
 
 
 def test_prefixes_from_an_authority_of_ones_own(team, tmp_path):

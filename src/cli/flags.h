@@ -17,15 +17,33 @@ namespace roamtree::cli {
 // argument holds a zero byte.
 inline constexpr std::string_view kTwoPluses{"++\0", 3};
 
+inline std::string as_typed(const std::string& text) { return text == kTwoPluses ? "++" : text; }
+
 // CLI11's own conversions take an empty value for a missing one, and word their errors for
 // programmers. So a flag's text goes through `parse`, which is also given the flag's name.
 template <typename Target, typename Parse>
 CLI::Option* add_parsed(CLI::App& command, const std::string& flag, const char* form,
                         Target& target, Parse parse, const std::string& help) {
   const auto store = [=, &target](const std::string& text) {
-    target = parse(flag, text == kTwoPluses ? "++" : text);
+    target = parse(flag, as_typed(text));
   };
   return command.add_option_function<std::string>(flag, store, help)->type_name(form);
+}
+
+// The same for a flag that may be repeated, with one value each time, or for any number of
+// operands. Never bind a vector to CLI11 itself, which would read the value [a,b] as the two values
+// a and b.
+template <typename Parse>
+CLI::Option* add_repeated(CLI::App& command, const std::string& flag, const char* form,
+                          std::vector<std::string>& target, Parse parse, const std::string& help) {
+  const auto store = [=, &target](const std::vector<std::string>& texts) {
+    for (const std::string& text : texts) target.push_back(parse(flag, as_typed(text)));
+  };
+  CLI::Option* option = command.add_option_function<std::vector<std::string>>(flag, store, help);
+  // An operand is given words until it has as many as it expects at least.
+  const int any_number = option->get_expected_max();
+  if (option->get_positional()) option->expected(any_number, any_number);
+  return option->allow_extra_args(false)->take_all()->type_name(form);
 }
 
 inline void add_credentials_flag(CLI::App& command, std::string& folder) {

@@ -165,8 +165,8 @@ void add_orphans_command(CLI::App& app) {
   const auto folders = std::make_shared<std::vector<std::string>>();
   CLI::App& command = *app.add_subcommand(
       "backup-orphans", "Print a backup of the replicas that servers have set aside");
-  command.add_option("FOLDER", *folders, "Data directories' folders `orphans`, or copies of them")
-      ->type_name("")
+  add_repeated(command, "FOLDER", "", *folders, parse_path,
+               "Data directories' folders `orphans`, or copies of them")
       ->required();
   command.callback([folders] { back_up_orphans(*folders); });
 }

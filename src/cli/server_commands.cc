@@ -265,14 +265,13 @@ void add_certs(CLI::App& app) {
              "Make or renew just one: server, operator, read-write or read-only");
   add_parsed(command, "--name", "NAME", request->name, verbatim,
              "Its holder and its folder (default: the role)");
-  command.add_option("--host", request->hosts, "How a gateway or a status page is addressed")
-      ->type_name("HOST,...")
+  add_repeated(command, "--host", "HOST,...", request->hosts, verbatim,
+               "How a gateway or a status page is addressed")
       ->delimiter(',');
-  command
-      .add_option("--read", request->read, "Limit it to keys with prefixes; it may read this one")
-      ->type_name("PREFIX");
-  command.add_option("--write", request->write, "The same; it may read and write this one")
-      ->type_name("PREFIX");
+  add_repeated(command, "--read", "PREFIX", request->read, verbatim,
+               "Limit it to keys with prefixes; it may read this one");
+  add_repeated(command, "--write", "PREFIX", request->write, verbatim,
+               "The same; it may read and write this one");
   add_parsed(command, "--days", "N", request->days, between(1, 3650), "Its life (default: 365)");
   command.callback([request] { print(make_certificates(*request)); });
 }
