@@ -16,6 +16,10 @@ import roamtree
 
 HOLD_SECONDS = 600
 SEATS_FOR_EACH_BUYER = 6
+EVENTS, ROWS, SEATS_IN_A_ROW = {"gala"}, "ABC", 10
+SEATS = {f"{event}/{row}/{number:02}"
+         for event in EVENTS for row in ROWS for number in range(1, SEATS_IN_A_ROW + 1)}
+NOT_HELD, OVER_LIMIT = "you do not hold that seat", "over your limit"
 
 index = roamtree.Client()
 
@@ -38,7 +42,7 @@ def unless_already(value):
     """Takes a "no" for a "yes" if the seat has this value, which an earlier request gave it."""
     try:
         yield
-    except (roamtree.AlreadyExists, roamtree.ConditionNotMet) as no:
+    except (roamtree.AlreadyExists, roamtree.StepFailed) as no:
         if no.entry is None or no.entry.value != value.encode():
             raise
 
@@ -55,9 +59,19 @@ def extend(seat, buyer, seconds=HOLD_SECONDS):
 
 
 def buy(seat, buyer):
-    with unless_already(f"sold to {buyer}"):
-        once(index.put, seat, f"sold to {buyer}", if_value=f"held by {buyer}")
+    held = roamtree.steps.expect(seat, f"held by {buyer}")
+    sold = roamtree.steps.put(seat, f"sold to {buyer}")
+    try:
+        with unless_already(f"sold to {buyer}"):
+            once(index.atomic, [held, sold, within_limit(seat.partition("/")[0], buyer, 1)])
+    except roamtree.StepFailed as no:
+        raise roamtree.No(NOT_HELD if no.step == held else OVER_LIMIT) from None
     return "sold"
+
+
+def within_limit(event, buyer, seats):
+    """The step that counts a buyer's seats. Every sale must include it."""
+    return roamtree.steps.add(f"bought/{event}/{buyer}", seats, max=SEATS_FOR_EACH_BUYER)
 
 
 def release(seat, buyer):
@@ -66,9 +80,9 @@ def release(seat, buyer):
 
 
 def sell(event, buyer, order, seats=4):
-    rows = [roamtree.Span(f"{event}/{row}/", 1, 10, width=2) for row in "ABC"]
+    rows = [roamtree.Span(f"{event}/{row}/", 1, SEATS_IN_A_ROW, width=2) for row in ROWS]
     sold = f"sold to {buyer} in order {order}"
-    limit = roamtree.steps.add(f"bought/{event}/{buyer}", int(seats), max=SEATS_FOR_EACH_BUYER)
+    limit = within_limit(event, buyer, int(seats))
     record = roamtree.steps.insert(f"order/{event}/{order}", buyer)
     try:
         keys = once(index.claim, rows, int(seats), sold, steps=[limit, record]).keys
@@ -83,7 +97,7 @@ def sell(event, buyer, order, seats=4):
 def reason_for(no, limit):
     if isinstance(no, roamtree.SoldOut):
         return "sold out"
-    return "over your limit" if no.step == limit else "that order is somebody else's"
+    return OVER_LIMIT if no.step == limit else "that order is somebody else's"
 
 
 def taken(event_or_row):
@@ -97,7 +111,7 @@ def respond(action):
     except roamtree.AlreadyExists as late:
         return HTTPStatus.CONFLICT, f"too late: {late.entry.value.decode()}"
     except roamtree.ConditionNotMet:
-        return HTTPStatus.CONFLICT, "you do not hold that seat"
+        return HTTPStatus.CONFLICT, NOT_HELD
     except roamtree.No as no:
         return HTTPStatus.CONFLICT, str(no)
     except (roamtree.Refused, roamtree.Unknown) as error:
@@ -117,8 +131,13 @@ class BoxOffice(BaseHTTPRequestHandler):
 
     def do_POST(self):
         url = urlsplit(self.path)
-        seat, _, action = url.path.strip("/").rpartition("/")
-        self.answer(lambda: self.ACTIONS[action](seat, **dict(parse_qsl(url.query))))
+        name, _, action = url.path.strip("/").rpartition("/")
+        self.answer(lambda: self.act(action, name, dict(parse_qsl(url.query))))
+
+    def act(self, action, name, options):
+        if name not in (EVENTS if action == "sell" else SEATS):
+            raise KeyError(name)
+        return self.ACTIONS[action](name, **options)
 
     def answer(self, action):
         try:
