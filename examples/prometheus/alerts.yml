@@ -2,6 +2,25 @@
 groups:
   - name: roamtree-callers
     rules:
+      # Every other page needs a server that answers.
+      - alert: RoamtreeClusterDown
+        expr: max by (job) (up{job=~"roamtree.*", job!~"roamtree-gateway.*"}) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No server of {{ $labels.job }} answers."
+
+      # A group whose members are all down has no series, so the groups are counted.
+      - alert: RoamtreeGroupsMissing
+        expr: |
+          min by (job) (roamtree_cluster_groups > 0)
+            - (count by (job) (group by (job, group) (roamtree_group_serving))
+               or 0 * group by (job) (roamtree_cluster_groups)) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Groups of which no member answers: {{ $value }}. `roamtree status` names them."
+
       # Every replica reports its group, so this fires as long as any one of them is scraped.
       - alert: RoamtreeGroupUnavailable
         expr: max by (job, group) (roamtree_group_serving) == 0
@@ -38,7 +57,7 @@ groups:
   - name: roamtree-servers
     rules:
       - alert: RoamtreeServerDown
-        expr: up{job="roamtree"} == 0
+        expr: up{job=~"roamtree.*", job!~"roamtree-gateway.*"} == 0
         for: 2m
         labels: {severity: ticket}
         annotations:
@@ -129,7 +148,7 @@ groups:
   - name: roamtree-gateways
     rules:
       - alert: RoamtreeGatewayNotServing
-        expr: roamtree_gateway_ready == 0 or up{job="roamtree-gateway"} == 0
+        expr: roamtree_gateway_ready == 0 or up{job=~"roamtree-gateway.*"} == 0
         for: 1m
         labels: {severity: page}
         annotations:

@@ -18,6 +18,42 @@ tests:
           - exp_labels: {group: "2", severity: page}
             exp_annotations: {summary: "Group 2 has no leader. `roamtree status` says whom it waits for."}
 
+  - name: a cluster with no server left pages, whatever its job's name, and one that restarts does not
+    interval: 30s
+    input_series:
+      - {series: 'up{job="roamtree-standby", instance="a"}', values: 1 0x9}
+      - {series: 'up{job="roamtree", instance="b"}', values: 1x8 0 0}
+      - {series: 'up{job="roamtree-gateway", instance="c"}', values: 1 0x9}
+      - {series: 'up{job="another", instance="d"}', values: 1 0x9}
+    alert_rule_test:
+      - alertname: RoamtreeClusterDown
+        eval_time: 270s
+        exp_alerts:
+          - exp_labels: {job: roamtree-standby, severity: page}
+            exp_annotations: {summary: No server of roamtree-standby answers.}
+      - alertname: RoamtreeServerDown
+        eval_time: 270s
+        exp_alerts:
+          - exp_labels: {job: roamtree-standby, instance: a, severity: ticket}
+            exp_annotations: {summary: "a is down, or its event loop is stuck."}
+
+  - name: a group with no server left pages, and one that has retired does not
+    interval: 30s
+    input_series:
+      - {series: 'roamtree_cluster_groups{job="lost"}', values: 2x9}
+      - {series: 'roamtree_group_serving{job="lost", group="0", instance="a"}', values: 1x9}
+      - {series: 'roamtree_group_serving{job="lost", group="0", instance="b"}', values: 0x9}
+      - {series: 'roamtree_group_serving{job="lost", group="1"}', values: 1 stale}
+      - {series: 'roamtree_cluster_groups{job="shrunk"}', values: 2 2 1x7}
+      - {series: 'roamtree_group_serving{job="shrunk", group="0"}', values: 1x9}
+      - {series: 'roamtree_group_serving{job="shrunk", group="1"}', values: 1 stale}
+    alert_rule_test:
+      - alertname: RoamtreeGroupsMissing
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {job: lost, severity: page}
+            exp_annotations: {summary: "Groups of which no member answers: 1. `roamtree status` names them."}
+
   - name: an outage that lasts is reported with its cause, whichever server leads the group
     interval: 30s
     input_series:

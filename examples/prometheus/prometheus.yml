@@ -7,7 +7,8 @@ rule_files:
   - alerts.yml
 
 scrape_configs:
-  # One job for each cluster, since the alerts add servers up by job. They expect this name.
+  # One job for each cluster, since the alerts add servers up by job. They expect its name to begin
+  # with "roamtree", as in roamtree-standby.
   - job_name: roamtree
     static_configs:
       - targets: ["127.0.0.1:7480", "127.0.0.1:7481", "127.0.0.1:7482"]

@@ -195,6 +195,7 @@ void add_server(const ServerSnapshot& snapshot, const std::string& directory, Ex
   out.gauge("roamtree_replicas_per_group", "How many replicas each group is meant to have.",
             snapshot.replicas_per_group);
   out.gauge("roamtree_cluster_servers", "Servers in its directory.", snapshot.cluster_servers);
+  out.gauge("roamtree_cluster_groups", "Groups in its directory.", snapshot.cluster_groups);
   out.gauge("roamtree_last_instant_age_seconds",
             "On the leader of group 0, since a backup or a watch last took an instant; else 0.",
             snapshot.last_instant_age / 1.0s);

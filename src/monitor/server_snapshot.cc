@@ -21,6 +21,7 @@ ServerSnapshot ServerSnapshot::of(server::Server& server, PeerId self) {
                           .stopping = server.is_stopping(),
                           .price = server.signal().price(),
                           .cluster_servers = server.directory().servers().size(),
+                          .cluster_groups = server.directory().get().groups_size(),
                           .clean_bytes = host.cache().clean_bytes(),
                           .dirty_bytes = host.cache().dirty_bytes(),
                           .log_bytes = host.log().size_bytes(),

@@ -46,6 +46,7 @@ struct ServerSnapshot {
   int replicas_per_group = 0;
   float price = 1;
   size_t cluster_servers = 0;
+  int cluster_groups = 0;
   size_t clean_bytes = 0;
   size_t dirty_bytes = 0;
   uint64_t log_bytes = 0;
