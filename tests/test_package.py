@@ -5,7 +5,7 @@ import shlex
 import subprocess
 
 import pytest
-from harness import BAD_INPUT, BUILD, DONE, TIMEOUT_S, ROOT, free_ports, wait_until
+from harness import BAD_INPUT, BUILD, DONE, PATIENTLY, TIMEOUT_S, ROOT, free_ports, wait_until
 from test_documents import dead_links
 from web import get
 
@@ -39,6 +39,28 @@ def test_the_program_in_the_client_reference(cluster, tmp_path):
     assert run(tmp_path / "out/seats", cluster.servers[0]["address"]) == blocks["console"].partition("\n")[2]
 
 
+def test_the_readmes_program_gives_a_buyer_one_cart_at_a_time(new_cluster, tmp_path):
+    cluster = new_cluster()
+    include, _, body = re.search(r"```cpp\n(.*?)```", (ROOT / "README.md").read_text(), re.S)[1].partition("\n")
+    for shown, given in ('"127.0.0.1:7400"', "argv[1]"), ("minutes(10)", "seconds(std::stoi(argv[2]))"):
+        assert shown in body
+        body = body.replace(shown, given)
+    (tmp_path / "cart.cc").write_text(f"{include}\n#include <iostream>\nint main(int, char** argv) {{\n{body}}}")
+    run("cmake", "--install", BUILD, "--prefix", tmp_path)
+    library = next(tmp_path.rglob("libroamtree.so"))
+    run("g++", "-std=c++20", tmp_path / "cart.cc", "-o", tmp_path / "cart", f"-I{tmp_path}/include",
+        library, f"-Wl,-rpath,{library.parent}")
+
+    def gets_a_cart(seconds):
+        return "Your seats" in run(tmp_path / "cart", cluster.servers[0]["address"], str(seconds))
+
+    for _ in range(3):
+        assert gets_a_cart(1)
+        wait_until(lambda: cluster("count", *PATIENTLY).stdout == "0\n")
+    assert gets_a_cart(600)
+    assert not gets_a_cart(600)
+
+
 @pytest.fixture(scope="module")
 def package(tmp_path_factory):
     """A folder that holds it unpacked, with its control files in DEBIAN."""
@@ -68,6 +90,15 @@ def checked_unit(package, name, folder):
 def test_lintian_finds_no_error_and_the_documents_have_no_dead_link(package):
     run("lintian", "--allow-root", "--fail-on", "error", next(package.parent.glob("roamtree_*.deb")))
     assert dead_links((package / "usr/share/doc/roamtree").rglob("*.md")) == []
+
+
+@pytest.mark.parametrize("name", ["roamtree.service", "roamtree-gateway.service"])
+def test_only_wrong_settings_leave_a_unit_stopped(name):
+    settings = dict(re.findall(r"^(\w+)=(.*)", (ROOT / "packaging" / name).read_text(), re.M))
+    assert settings["Restart"] == "on-failure"
+    assert settings["RestartPreventExitStatus"] == str(BAD_INPUT)
+    assert settings.get("StartLimitIntervalSec") == "0"
+    assert settings.get("RestartForceExitStatus") == "SIGHUP"
 
 
 def test_the_gateways_unit(package, cluster, tmp_path):

@@ -9,7 +9,7 @@ import time
 
 import pytest
 from fleet import DIALS, shimmed
-from harness import BUILD, PATIENTLY, ROAMTREE, roamtree
+from harness import BUILD, PATIENTLY, REFUSED, ROAMTREE, TIMEOUT_S, free_ports, roamtree
 from hostile import HungUp, Link, tls_context
 
 YEAR_S = 365 * 24 * 3600
@@ -32,6 +32,19 @@ def test_links_are_still_made_and_expired_certificates_still_refused(new_fleet, 
     for holder in (tmp_path / "others" / "read-only", expired_credentials(certs)):
         with pytest.raises(HungUp):
             Link(fleet.servers[0].address, tls_context(holder))
+
+
+@pytest.mark.parametrize("years", [-2, 20])
+def test_a_service_that_starts_under_a_wrong_clock_asks_to_be_restarted(tmp_path, years):
+    roamtree("certs", "--dir", tmp_path)
+    dials, address = tmp_path / "dials", f"127.0.0.1:{free_ports(1)}"
+    dials.write_bytes(struct.pack(f"{len(DIALS)}q", years * YEAR_S, *[0] * (len(DIALS) - 1)))
+    for words in (("serve", "--dir", tmp_path / "data", "--join", address, "--credentials"),
+                  ("gateway", "--cluster", address, "--credentials"),
+                  ("gateway", "--cluster", address, "--tls")):
+        ended = subprocess.run([ROAMTREE, *words, tmp_path / "server", "--listen", address], text=True,
+                               env=shimmed(SHIM_DIALS=dials), capture_output=True, timeout=TIMEOUT_S)
+        assert ended.returncode == REFUSED and "clock" in ended.stderr, ended
 
 
 def test_a_jump_that_comes_again_has_ten_minutes_of_its_own(new_fleet, tmp_path):

@@ -7,6 +7,7 @@
 
 #include "base/keys.h"
 #include "base/prefixes.h"
+#include "cli/durable_files.h"
 #include "cli/failure.h"
 #include "net/authority.h"
 #include "net/credentials.h"
@@ -90,6 +91,13 @@ void check(const CertsRequest& request) {
   }
 }
 
+void write_folder(const fs::path& folder, const std::vector<net::PemFile>& files) {
+  make_folders(folder);
+  for (const net::PemFile& file : files) {
+    save_file(folder / file.name, file.text, file.is_secret ? Readers::kOwner : Readers::kAll);
+  }
+}
+
 std::string issue(const CertsRequest& request, Role role) {
   net::CertificateRequest certificate{.principal = {role, request.name, prefixes_in(request)},
                                       .hosts = request.hosts,
@@ -101,7 +109,7 @@ std::string issue(const CertsRequest& request, Role role) {
   }
   const fs::path folder = request.directory / certificate.principal.name;
   check_renewal(folder, certificate.principal);
-  net::issue_credentials(request.directory / kAuthorityFolder, certificate, folder);
+  write_folder(folder, net::issue_credentials(request.directory / kAuthorityFolder, certificate));
   const std::shared_ptr<const Prefixes>& prefixes = certificate.principal.prefixes;
   return fmt::format("{}: {} credentials for {} days{}.\n", folder.string(), name_of(role),
                      request.days, prefixes ? " (" + prefixes->text() + ")" : "");
@@ -115,7 +123,7 @@ std::string write_folders(const CertsRequest& request) {
     if (fs::exists(request.directory / name_of(Role::kServer))) {
       throw std::runtime_error("there are credentials there, but not their authority");
     }
-    net::create_authority(authority);
+    write_folder(authority, net::create_authority());
     report = fmt::format("{}: the authority. Keep it off the servers.\n", authority.string());
   }
   if (request.role) return report + issue(request, *request.role);
@@ -132,6 +140,8 @@ std::string make_certificates(const CertsRequest& request) {
   check(request);
   try {
     return write_folders(request);
+  } catch (const Failure&) {
+    throw;
   } catch (const std::runtime_error& error) {
     throw bad_input("Cannot make certificates in {}: {}; mend that and try again.",
                     request.directory.string(), error.what());
@@ -148,6 +158,15 @@ std::shared_ptr<const net::TlsContext> load_tls(const std::string& folder, Role 
   const auto loaded = net::TlsContext::load(folder, needed);
   if (const auto* problem = std::get_if<std::string>(&loaded)) throw bad_input("{}", *problem);
   return std::get<0>(loaded);
+}
+
+std::shared_ptr<const net::TlsContext> load_tls_of_service(const std::string& folder, Role needed) {
+  try {
+    return load_tls(folder, needed);
+  } catch (const Failure& failure) {
+    if (!net::may_be_the_clocks_fault(failure.what())) throw;
+    throw Failure(Outcome::kRefused, failure.what());
+  }
 }
 
 }  // namespace roamtree::cli

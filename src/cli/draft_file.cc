@@ -1,6 +1,7 @@
 #include "cli/draft_file.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "cli/failure.h"
@@ -36,6 +37,10 @@ void DraftFile::write(std::string_view bytes) const {
   }
 }
 
+void DraftFile::let_all_read() const {
+  check(fchmod(file_.get(), S_IRUSR | S_IWUSR | S_IRGRP | S_IROTH) == 0);
+}
+
 void DraftFile::commit_as(const fs::path& path) {
   if (draft_.empty()) return;
   check(fsync(file_.get()) == 0);
@@ -46,7 +51,7 @@ void DraftFile::commit_as(const fs::path& path) {
 
 void DraftFile::check(bool succeeded) const {
   if (succeeded) return;
-  throw bad_input("Cannot write {} ({}); put the backup somewhere else.", path_.string(),
+  throw bad_input("Cannot write {} ({}); mend that, or write somewhere else.", path_.string(),
                   std::generic_category().message(errno));
 }
 

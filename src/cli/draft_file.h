@@ -1,8 +1,9 @@
-// A file of a backup, while it is being written.
+// A file that a command writes, such as a backup, while it is being written.
 //
-// It is written under a name that no other backup can have, and renamed once it is whole and
-// durable. It holds users' rows, so only its owner may read it. A pipe or a device cannot be
-// replaced, and is written in place. Every method throws a Failure if the disk refuses.
+// It is written under a name that no other draft can have, and renamed once it is whole and
+// durable. It may hold users' rows or a key, so at first only its owner may read it. A pipe or a
+// device cannot be replaced, and is written in place. Every method throws a Failure if the disk
+// refuses.
 #pragma once
 
 #include <filesystem>
@@ -22,6 +23,7 @@ class DraftFile {
   ~DraftFile();
 
   void write(std::string_view bytes) const;
+  void let_all_read() const;
   void commit() { commit_as(path_); }
   // The path must be in the same folder.
   void commit_as(const std::filesystem::path& path);

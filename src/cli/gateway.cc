@@ -46,14 +46,15 @@ std::string read_password(std::string_view flag, const std::string& file) {
 
 void run_gateway(gateway::Settings settings, const ClientOptions& cluster) {
   // Checks the credentials now. The library would only report bad ones at each call.
-  const auto cluster_tls = load_tls(cluster.credentials, Role::kReadOnly);
+  const auto cluster_tls = load_tls_of_service(cluster.credentials, Role::kReadOnly);
+  const auto port_tls = load_tls_of_service(settings.tls, Role::kReadOnly);
   settings.has_read_only_credentials = cluster_tls && cluster_tls->role() < Role::kReadWrite;
   require_addresses_are_up({settings.listen, settings.http});
   net::allow_many_descriptors();
   std::signal(SIGPIPE, SIG_IGN);
   gateway::Gateway gateway(settings, cluster);
   if (const auto problem = gateway.listen()) throw bad_input("{}", *problem);
-  gateway::Monitor monitor(gateway, {cluster_tls, load_tls(settings.tls, Role::kReadOnly)});
+  gateway::Monitor monitor(gateway, {cluster_tls, port_tls});
   if (const auto problem = monitor.listen(settings)) throw bad_input("{}", *problem);
   signalled_gateway = &gateway;
   for (const int number : {SIGTERM, SIGINT}) std::signal(number, stop_gateway);

@@ -13,6 +13,7 @@
 #include "base/keys.h"
 #include "base/text.h"
 #include "cli/certs.h"
+#include "cli/durable_files.h"
 #include "cli/failure.h"
 #include "cli/roster.h"
 #include "cli/terminal.h"
@@ -273,8 +274,8 @@ void up(const UpRequest& request) {
         "With --json or --tls, the folder's path must be UTF-8; give another --dir than '{}'.",
         escape(directory.string()));
   }
-  std::error_code reported_by_the_lock;
-  fs::create_directories(directory, reported_by_the_lock);
+  // The lock refuses anything else that has this name.
+  if (!fs::exists(directory)) make_folders(directory);
   const net::Descriptor lock = lock_roster(directory);
   LocalCluster cluster(directory, updated_roster(directory, request));
   cluster.bring_up(request.replicas, request.timeout);

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/keys.h"
+#include "cli/durable_files.h"
 #include "cli/failure.h"
 
 namespace roamtree::cli {
@@ -48,15 +49,10 @@ std::optional<Roster> Roster::read(const std::filesystem::path& directory) {
 }
 
 void Roster::write(const std::filesystem::path& directory) const {
-  const std::filesystem::path path = directory / kFileName;
-  const std::filesystem::path draft = path.string() + ".new";
   Roster placed = *this;
   placed.home_path = escape(std::filesystem::canonical(directory).string());
   placed.home_inode = inode_of(directory);
-  if (!(std::ofstream(draft) << nlohmann::json(placed).dump(2) << std::endl)) {
-    throw bad_input("Cannot write in {}; give --dir a writable directory.", directory.string());
-  }
-  std::filesystem::rename(draft, path);
+  save_file(directory / kFileName, nlohmann::json(placed).dump(2) + '\n', Readers::kAll);
 }
 
 net::Descriptor lock_roster(const std::filesystem::path& directory) {

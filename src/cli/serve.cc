@@ -108,7 +108,7 @@ net::LoopSettings loop_settings(const ServeRequest& request) {
   net::LoopSettings settings;
   if (request.pace_ms) settings.pace = from_ms(*request.pace_ms);
   if (request.rtt_ms) settings.links.round_trip = from_ms(*request.rtt_ms);
-  settings.links.tls = load_tls(request.credentials, Role::kServer);
+  settings.links.tls = load_tls_of_service(request.credentials, Role::kServer);
   settings.links.spares_descriptors = true;
   // Each of these saves a call time, but costs the process more CPU.
   const double cores = cpu_quota();

@@ -1,11 +1,9 @@
 #include "net/authority.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
-#include <unistd.h>
 
 #include <memory>
 #include <stdexcept>
@@ -28,8 +26,6 @@ using File = Owned<BIO, BIO_free>;
 constexpr std::chrono::seconds kAuthorityLife = std::chrono::days(3650);
 // A certificate is valid from this long ago, so that a machine whose clock is behind can use it.
 constexpr std::chrono::seconds kBackdating = std::chrono::days(1);
-constexpr mode_t kPublic = 0644;
-constexpr mode_t kSecret = 0600;
 
 void require(bool succeeded, std::string_view what) {
   if (succeeded) return;
@@ -90,28 +86,24 @@ std::string alternative_names(const std::vector<std::string>& hosts) {
   return fmt::to_string(fmt::join(names, ","));
 }
 
-// Replaces a file atomically. A reader sees the old file or the new one, and a secret is never open
-// to others.
 template <typename Write>
-void replace(const fs::path& path, mode_t mode, Write write) {
-  const fs::path temporary = path.string() + ".new";
-  fs::create_directories(path.parent_path());
-  fs::remove(temporary);
-  const int descriptor = open(temporary.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode);
-  if (descriptor < 0) throw std::system_error(errno, std::generic_category(), temporary);
-  const File file(BIO_new_fd(descriptor, BIO_CLOSE));
-  require(write(file.get()) == 1 && fsync(descriptor) == 0, "write " + path.string());
-  fs::rename(temporary, path);
+std::string text_from(Write write) {
+  const File memory(BIO_new(BIO_s_mem()));
+  require(memory && write(memory.get()) == 1, "encode a certificate or its key");
+  BUF_MEM* text = nullptr;
+  BIO_get_mem_ptr(memory.get(), &text);
+  return {text->data, text->length};
 }
 
-void save(const fs::path& path, const X509& certificate) {
-  replace(path, kPublic, [&](BIO* file) { return PEM_write_bio_X509(file, &certificate); });
+PemFile file_of(const char* name, const X509& certificate) {
+  return {name, text_from([&](BIO* file) { return PEM_write_bio_X509(file, &certificate); })};
 }
 
-void save(const fs::path& path, const EVP_PKEY& key) {
-  replace(path, kSecret, [&](BIO* file) {
+PemFile file_of(const char* name, const EVP_PKEY& key) {
+  const auto write = [&](BIO* file) {
     return PEM_write_bio_PrivateKey(file, &key, nullptr, nullptr, 0, nullptr, nullptr);
-  });
+  };
+  return {name, text_from(write), /*is_secret=*/true};
 }
 
 template <typename Object, typename Read>
@@ -124,7 +116,7 @@ Object read(const fs::path& path, Read parse) {
 
 }  // namespace
 
-void create_authority(const fs::path& authority) {
+std::vector<PemFile> create_authority() {
   const Key key = make_key();
   const Certificate certificate = draft(*key, kAuthorityLife);
   // An old authority and a new one are trusted side by side for a while, so their names differ.
@@ -133,12 +125,11 @@ void create_authority(const fs::path& authority) {
   extend(*certificate, *certificate, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
   extend(*certificate, *certificate, NID_key_usage, "critical,keyCertSign");
   sign(*certificate, *certificate, *key);
-  save(authority / kKeyFile, *key);
-  save(authority / kAuthorityFile, *certificate);
+  return {file_of(kKeyFile, *key), file_of(kAuthorityFile, *certificate)};
 }
 
-void issue_credentials(const fs::path& authority, const CertificateRequest& request,
-                       const fs::path& folder) {
+std::vector<PemFile> issue_credentials(const fs::path& authority,
+                                       const CertificateRequest& request) {
   const auto issuer = read<Certificate>(authority / kAuthorityFile, PEM_read_bio_X509);
   const auto issuers_key = read<Key>(authority / kKeyFile, PEM_read_bio_PrivateKey);
   const Key key = make_key();
@@ -157,9 +148,8 @@ void issue_credentials(const fs::path& authority, const CertificateRequest& requ
     require(add_prefixes(*certificate, *request.principal.prefixes), "add the prefixes");
   }
   sign(*certificate, *issuer, *issuers_key);
-  save(folder / kKeyFile, *key);
-  save(folder / kCertificateFile, *certificate);
-  save(folder / kAuthorityFile, *issuer);
+  return {file_of(kKeyFile, *key), file_of(kCertificateFile, *certificate),
+          file_of(kAuthorityFile, *issuer)};
 }
 
 std::shared_ptr<const Prefixes> prefixes_in_folder(const fs::path& folder) {

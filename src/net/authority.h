@@ -22,10 +22,17 @@ struct CertificateRequest {
   std::chrono::seconds life = std::chrono::days(365);
 };
 
-void create_authority(const std::filesystem::path& authority);
-// Writes a folder of credentials, or replaces the files in one.
-void issue_credentials(const std::filesystem::path& authority, const CertificateRequest& request,
-                       const std::filesystem::path& folder);
+// A file of an authority's folder or a holder's, which the caller is to write.
+struct PemFile {
+  std::string name;
+  std::string text;
+  bool is_secret = false;
+};
+
+// The authority's certificate comes last, so a folder that has that file is whole.
+std::vector<PemFile> create_authority();
+std::vector<PemFile> issue_credentials(const std::filesystem::path& authority,
+                                       const CertificateRequest& request);
 // Those of the certificate in a folder, valid or not. Null if there is none, or it has none.
 std::shared_ptr<const Prefixes> prefixes_in_folder(const std::filesystem::path& folder);
 

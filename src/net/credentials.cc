@@ -17,6 +17,10 @@
 namespace roamtree::net {
 namespace {
 
+constexpr std::string_view kUsualRemedy = "give a folder that `roamtree certs` made.";
+constexpr std::string_view kRemedyForDates =
+    "set this machine's clock, or else renew the credentials with `roamtree certs`.";
+
 using ChainCheck = std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)>;
 
 // During a jump of the clock, a holder that is good by its former course is judged by that.
@@ -80,9 +84,7 @@ std::optional<std::string> check_own_certificate(SSL_CTX& context) {
     is_cheap = is_cheap && is_cheap_to_decode(sk_X509_value(chain, link));
   }
   if (!is_cheap) return "a key in it spells out its parameters, where it should name a curve";
-  const int verdict = X509_STORE_CTX_get_error(check_chain(context).get());
-  if (verdict == X509_V_OK) return std::nullopt;
-  return X509_verify_cert_error_string(verdict);
+  return std::nullopt;
 }
 
 }  // namespace
@@ -101,9 +103,9 @@ std::optional<Role> role_of(const X509& certificate) {
 }
 
 std::optional<std::string> load_credentials(SSL_CTX& context, const std::filesystem::path& folder) {
-  const auto refuse = [&](const char* file, std::string_view why) {
-    return fmt::format("Cannot use {}: {}; give a folder that `roamtree certs` made.",
-                       (folder / file).string(), why);
+  const auto refuse = [&](const char* file, std::string_view why,
+                          std::string_view remedy = kUsualRemedy) {
+    return fmt::format("Cannot use {}: {}; {}", (folder / file).string(), why, remedy);
   };
   if (SSL_CTX_load_verify_file(&context, (folder / kAuthorityFile).c_str()) != 1) {
     return refuse(kAuthorityFile, take_openssl_error());
@@ -120,11 +122,22 @@ std::optional<std::string> load_credentials(SSL_CTX& context, const std::filesys
     return refuse(kKeyFile, "it is the key of another certificate");
   }
   if (const auto fault = check_own_certificate(context)) return refuse(kCertificateFile, *fault);
+  const int verdict = X509_STORE_CTX_get_error(check_chain(context).get());
+  if (verdict != X509_V_OK) {
+    const bool is_of_dates =
+        verdict == X509_V_ERR_CERT_NOT_YET_VALID || verdict == X509_V_ERR_CERT_HAS_EXPIRED;
+    return refuse(kCertificateFile, X509_verify_cert_error_string(verdict),
+                  is_of_dates ? kRemedyForDates : kUsualRemedy);
+  }
   // Credentials that are loaded during a jump must not end its allowance.
   CertificateTime& time = CertificateTime::of_process();
   if (!time.has_course()) time.believe(SystemClock());
   SSL_CTX_set_cert_verify_callback(&context, verify_peer, nullptr);
   return std::nullopt;
+}
+
+bool may_be_the_clocks_fault(std::string_view problem) {
+  return problem.ends_with(kRemedyForDates);
 }
 
 WallTime end_of_credentials(SSL_CTX& context) {

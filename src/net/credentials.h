@@ -31,6 +31,8 @@ std::optional<Role> role_of(const X509& certificate);
 // judged. Empty on success; otherwise a sentence that says what is wrong and what to do.
 [[nodiscard]] std::optional<std::string> load_credentials(SSL_CTX& context,
                                                           const std::filesystem::path& folder);
+// Whether that sentence says that the clock is outside the dates of a certificate.
+bool may_be_the_clocks_fault(std::string_view problem);
 
 // When credentials that were loaded stop being valid: the earliest end of the holder's certificate
 // and of those that vouch for it.

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <fstream>
 
 #include "net/authority.h"
 #include "net/tls.h"
@@ -14,14 +15,14 @@ namespace roamtree::net {
 class TestAuthority {
  public:
   TestAuthority() : folder_(std::filesystem::temp_directory_path() / "roamtree-tls-XXXXXX") {
-    create_authority(mkdtemp(folder_.data()));
+    write(mkdtemp(folder_.data()), create_authority());
   }
   TestAuthority(const TestAuthority&) = delete;
   ~TestAuthority() { std::filesystem::remove_all(folder_); }
 
   std::filesystem::path issue(const CertificateRequest& request) const {
     std::filesystem::path holder = folder_ + "/holder";
-    issue_credentials(folder_, request, holder);
+    write(holder, issue_credentials(folder_, request));
     return holder;
   }
   std::shared_ptr<const TlsContext> context(Role role) const {
@@ -30,6 +31,11 @@ class TestAuthority {
   }
 
  private:
+  static void write(const std::filesystem::path& folder, const std::vector<PemFile>& files) {
+    std::filesystem::create_directory(folder);
+    for (const PemFile& file : files) std::ofstream(folder / file.name) << file.text;
+  }
+
   std::string folder_;
 };
 
