@@ -38,9 +38,9 @@ class Upgrade:
     keep branches moving.
     """
 
-    def __init__(self, fleet):
+    def __init__(self, fleet, old=OLD):
         self.fleet = fleet
-        self.programs = (OLD, NEW)
+        self.programs = (old, NEW)
         self.calls = []
         self.clients = [Caller(fleet, self.calls, program) for program in self.programs]
         self.answered_writes = []
