@@ -88,7 +88,7 @@ class Home {
   // How far those are ahead of it, or behind if negative. Zero unless they plainly differ.
   int64_t wall_lead_ms() const { return leadership_.wall_lead_ms(least_relabelling_); }
   // About the time that a write would be judged by. The logged time of an idle group is earlier.
-  uint64_t time_ms() const { return leadership_.time_ms(); }
+  uint64_t time_ms() const { return leadership_.present_ms(); }
 
   GroupId id() const { return leadership_.group().id(); }
   const group::OwnedBranches& owned_branches() const {

@@ -68,10 +68,13 @@ class Leadership {
   const MemberClocks& clocks() const { return clocks_; }
   void refresh_clocks(Instant now) { clocks_.refresh(now); }
   void reread_clocks() { clocks_.reread(); }
-  // The group's time as a command that is logged now will find it.
+  // The group's time as a command that is logged now will find it. Whatever predicts what a command
+  // will do goes by this.
   uint64_t time_ms() const {
-    return std::max({group_.time().now_ms(), highest_stamp_ms_, clocks_.earliest_ms()});
+    return std::max({group_.time().now_ms(), highest_stamp_ms_, stamp_ms()});
   }
+  // What time it is in the group. That is later than `time_ms` while stamps are being held back.
+  uint64_t present_ms() const { return std::max(time_ms(), clocks_.earliest_ms()); }
   // The time that a hold counts from, if it is logged now. Empty if it must wait, as it does for
   // any change of the anchors.
   std::optional<uint64_t> hold_start_ms();
@@ -88,7 +91,8 @@ class Leadership {
   }
 
  private:
-  uint64_t take_stamp_ms();
+  uint64_t stamp_ms() const;
+  uint64_t unapplied_debt_ms() const { return has_applied(owed_at_) ? 0 : owed_ms_; }
 
   replica::Replica& replica_;
   const group::Group& group_;
@@ -99,8 +103,9 @@ class Leadership {
   // The latest entry that changes the anchors, and the latest that relabels the time as well.
   replica::LogIndex anchors_set_at_{};
   replica::LogIndex time_set_at_{};
-  // The latest that adopts holds which are owed time.
+  // The latest that adopts holds which are owed time, and the most that any unapplied one owes.
   replica::LogIndex owed_at_{};
+  uint64_t owed_ms_ = 0;
   // Since the last relabelling. It may not be applied yet, and the votes may have gone back.
   uint64_t highest_stamp_ms_ = 0;
   bool is_date_wanted_ = false;

@@ -120,7 +120,7 @@ void Timekeeper::look_at_clocks(Instant now, bool follows_at_once) {
       // moves with them, and must not pass the wall clocks.
       const int64_t voted_ms =
           clock_.steady().ms + votes.reached_by_most(&Votes::Vote::least_ahead_ms);
-      by_ms -= std::clamp<int64_t>(leadership_.time_ms() - voted_ms, 0, by_ms);
+      by_ms -= std::clamp<int64_t>(leadership_.present_ms() - voted_ms, 0, by_ms);
     }
   }
   if (by_ms != 0) relabel(by_ms, wanted);
@@ -138,7 +138,7 @@ void Timekeeper::look_at_clocks(Instant now, bool follows_at_once) {
     spdlog::warn("Group {}'s time moves by {:+} s, to its wall clocks', and so do its holds' ends.",
                  raw(group.id()), by_ms / 1000);
   } else if (group.has_holds() &&
-             leadership_.time_ms() >= group.time().now_ms() + kTimeIntervalMs) {
+             leadership_.present_ms() >= group.time().now_ms() + kTimeIntervalMs) {
     // Any entry logs the time.
     pb::Command command;
     command.mutable_purge();
@@ -245,9 +245,9 @@ int64_t Timekeeper::judge_wall_clocks(const Votes& votes, pb::Timekeeping& wante
   if (wanted.walls() != side || wanted.walls_since_ms() == 0) {
     RT_REACHED("time: most of a group's wall clocks differed from its time");
     wanted.set_walls(side);
-    wanted.set_walls_since_ms(leadership_.time_ms());
+    wanted.set_walls_since_ms(leadership_.present_ms());
   }
-  if (leadership_.time_ms() < wanted.walls_since_ms() + settings_.jump_wait / 1ms) return 0;
+  if (leadership_.present_ms() < wanted.walls_since_ms() + settings_.jump_wait / 1ms) return 0;
   if (lead_ms < 0) wanted.set_walls(Walls::STAYED_BEHIND);
   return std::max<int64_t>(lead_ms, 0);
 }
@@ -260,8 +260,8 @@ bool Timekeeper::log_timekeeping(const pb::Timekeeping& wanted, int64_t relabel_
     return log(command);
   }
   if (relabel_ms != 0) {
-    command.mutable_leap()->set_from_ms(leadership_.time_ms());
-    command.mutable_leap()->set_to_ms(leadership_.time_ms() + relabel_ms);
+    command.mutable_leap()->set_from_ms(leadership_.present_ms());
+    command.mutable_leap()->set_to_ms(leadership_.present_ms() + relabel_ms);
     if (!log(command)) return false;
   }
   command = entry_for_older_replicas(wanted, leadership_.term());

@@ -132,7 +132,7 @@ bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& own
       continuation.write().ttl_ms() != 0 ? leadership_.hold_start_ms() : 0;
   if (!start_ms) return false;
   const uint64_t ttl_from_ms = *start_ms;
-  if (ttl_from_ms > leadership_.time_ms() + kMostHoldExcessMs) {
+  if (ttl_from_ms > leadership_.present_ms() + kMostHoldExcessMs) {
     outages_.note_refusal(leadership_.replica(), continuation, pb::Outage::CLOCKS_DISAGREE, now);
     responder_.reject(continuation, pb::Reply::UNAVAILABLE);
     return true;

@@ -138,7 +138,7 @@ bool MarkCoordinator::advance(Mark& mark, Instant now) {
       enter(mark, Stage::kArming, now);
       return true;
     case Stage::kArming:
-      mark.flipped_at_ms = leadership_.time_ms();
+      mark.flipped_at_ms = leadership_.present_ms();
       enter(mark, Stage::kCutting, now);
       return true;
     case Stage::kCutting:

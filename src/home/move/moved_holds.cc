@@ -31,11 +31,11 @@ int64_t least_wall_lead_ms(const Leadership& leadership) {
 
 pb::PresentTime present_time_of(const Leadership& source) {
   pb::PresentTime present;
-  const uint64_t owed_ms = source.group().hold_shift().owed_ms(source.time_ms());
+  const uint64_t owed_ms = source.group().hold_shift().owed_ms(source.present_ms());
   // While the debt is due, it has been taken off the stamps already.
   const uint64_t stamp_ms = source.clocks().earliest_ms();
   const bool is_due = source.group().hold_shift().due_ms(stamp_ms) != 0;
-  present.set_earliest_ms(std::max(source.time_ms() - owed_ms, is_due ? stamp_ms : 0));
+  present.set_earliest_ms(std::max(source.present_ms() - owed_ms, is_due ? stamp_ms : 0));
   const HeardMembers heard = source.clocks().heard();
   const Votes votes = source.clocks().votes_of(heard);
   if (!votes.has_majority()) return present;
@@ -51,7 +51,7 @@ std::optional<int64_t> shift_for(const pb::PresentTime& source, Leadership& targ
   if (!start_ms) return std::nullopt;
   if (planted(Bug::kMoveHoldsUnshifted)) return 0;
   // The last stamp may be beyond every vote, if it was reckoned over members that were paused.
-  const auto beyond_ms = static_cast<int64_t>(std::max(target.time_ms(), *start_ms) - *start_ms);
+  const auto beyond_ms = static_cast<int64_t>(std::max(target.present_ms(), *start_ms) - *start_ms);
   // A time is rounded down, so the target's may be a millisecond further on.
   int64_t shift_ms = static_cast<int64_t>(*start_ms) + 1 -
                      static_cast<int64_t>(std::min(source.earliest_ms(), kLatestExpiryMs));
@@ -69,7 +69,7 @@ std::optional<int64_t> shift_for(const pb::PresentTime& source, Leadership& targ
 void apply_shift(int64_t shift_ms, const Leadership& target, pb::Slice& offer) {
   const bool may_owe =
       target.group().level() >= kOwedTime && shift_ms > 0 && shift_ms <= kMostOwedMs;
-  group::shift_holds(offer, shift_ms, may_owe ? target.time_ms() + kDistantMs : UINT64_MAX);
+  group::shift_holds(offer, shift_ms, may_owe ? target.present_ms() + kDistantMs : UINT64_MAX);
 }
 
 }  // namespace roamtree::home

@@ -204,7 +204,7 @@ void Mover::advance(GroupId target, Move& move, Instant now) {
       return measure(move);
     case Stage::kAsking:
       if (now < move.ask_at) return;
-      move.purpose.burden.set_source_time_ms(leadership_.time_ms());
+      move.purpose.burden.set_source_time_ms(leadership_.present_ms());
       *ask(target, move, now).mutable_ask() = move.purpose.burden;
       if (!move.purpose.spares.empty())
         move.spare_at = now + settings_.move_retry / kSparesPerRetry;

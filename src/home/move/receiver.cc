@@ -62,7 +62,7 @@ bool Receiver::agrees_to(const pb::Burden& burden) {
   if (!leadership_.replica().is_warm()) return false;
   if (is_retiring(leadership_.group(), move_channel_.directory())) return false;
   if (commits_on_one_disk() || !leadership_.replica().voters_without_room().empty()) return false;
-  const auto ahead_ms = static_cast<int64_t>(leadership_.time_ms() - burden.source_time_ms());
+  const auto ahead_ms = static_cast<int64_t>(leadership_.present_ms() - burden.source_time_ms());
   if (ahead_ms > kMostDisagreementMs) {
     RT_REACHED("time: a group that was ahead declined a slice");
     return false;
