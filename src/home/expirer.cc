@@ -54,17 +54,25 @@ bool Expirer::is_about_to_end(const tree::Node* leaf, std::string_view key) {
 Instant Expirer::turn(Instant now) {
   const uint64_t earliest = leadership_.group().earliest_expiry_ms();
   if (earliest == tree::kNoExpiry || is_in_log()) return kNever;
-  const Instant due =
-      std::max({now + time_until(earliest, time_ms()), rest_until_, next_sweep_at()});
+  const Instant due = std::max(
+      {now + time_until(earliest, leadership_.present_ms()), rest_until_, next_sweep_at()});
   if (now < due && awaited_.empty()) return due;
   if (leadership_.is_followed(now) && leadership_.takes_proposals() &&
-      !leadership_.is_shifting_holds()) {
+      !leadership_.is_shifting_holds() && has_come(earliest)) {
     std::vector<KeyRange> leaves = std::exchange(awaited_, {});
     if (now >= due) sweep(leaves, now);
     erase(leaves);
   }
   // Whatever stood in the way usually brings a turn of its own when it ends.
   return is_in_log() ? kNever : now + settings_.interval;
+}
+
+// Asks the members for their clocks, if most have not yet said that the time has come.
+bool Expirer::has_come(uint64_t expiry) {
+  if (!tree::has_expired(expiry, time_ms())) leadership_.reread_clocks();
+  if (tree::has_expired(expiry, time_ms())) return true;
+  if (leadership_.confirmed_reads() >= clocks_asked_) clocks_asked_ = leadership_.ask_all_voters();
+  return false;
 }
 
 bool Expirer::admits_holds() const { return allowance_bytes_ > 0 || backlog_age() < kLongBacklog; }

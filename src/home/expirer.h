@@ -78,6 +78,7 @@ class Expirer {
   bool prioritize_if_overdue(const tree::Node& leaf, uint64_t expiry, uint32_t age_ms);
   bool is_in_log() const { return !leadership_.has_applied(logged_at_); }
   uint64_t time_ms() const { return leadership_.time_ms(); }
+  bool has_come(uint64_t expiry);
   Duration backlog_age() const;
   Instant next_sweep_at() const;
   Duration pause_per_leaf(float highest_price) const;
@@ -94,6 +95,7 @@ class Expirer {
   std::vector<KeyRange> awaited_;
   // The latest erasure. Only one is in the log at a time.
   replica::LogIndex logged_at_{};
+  raft::ReadTicket clocks_asked_ = raft::ReadTicket::min();
   // Where the next sweep begins. A backlog is cleared in passes over the keys: if each entry began
   // at the first leaf, it would take the few rows that had expired there since the last entry, and
   // never reach the rest.

@@ -17,7 +17,7 @@ const Bound kMaxBatchBytes{"bytes in a batch of writes", 16 << 10, /*least=*/1};
 // for the time that applied entries owe, so the rest is taken off here.
 uint64_t Leadership::stamp_ms() const {
   if (!has_applied(std::max(time_set_at_, first_index_))) return 0;
-  const uint64_t reached_ms = clocks_.earliest_ms();
+  const uint64_t reached_ms = clocks_.attested_ms();
   return reached_ms - std::min(reached_ms, unapplied_debt_ms());
 }
 

@@ -39,7 +39,7 @@ std::optional<pb::Command> Maintenance::next() {
     *command.mutable_begin() = config_;
   } else if (should_close(leadership_.group(), directory_.get())) {
     command.set_close(true);
-  } else if (leadership_.group().has_old_records(leadership_.clocks().earliest_ms())) {
+  } else if (leadership_.group().has_old_records(leadership_.clocks().attested_ms())) {
     command.mutable_purge();
   } else {
     return std::nullopt;

@@ -61,10 +61,13 @@ MemberClocks::Reading MemberClocks::read() const {
   const bool has_time = timekeeping() != nullptr || group_.time().now_ms() != 0;
   if (!has_time || !votes.has_majority()) return reading;
 
-  const double least_rate = 1 - replica_.drift_margin();
-  reading.earliest_ms = as_time_ms(votes.reached_by_most(
-      [&](const Votes::Vote& vote) { return time_of(vote, now, least_rate); }));
-  reading.earliest_ms -= group_.hold_shift().due_ms(reading.earliest_ms);
+  const auto reached_at_rate = [&](double rate) {
+    const uint64_t reached_ms = as_time_ms(
+        votes.reached_by_most([&](const Votes::Vote& vote) { return time_of(vote, now, rate); }));
+    return reached_ms - group_.hold_shift().due_ms(reached_ms);
+  };
+  reading.attested_ms = reached_at_rate(0);
+  reading.earliest_ms = reached_at_rate(1 - replica_.drift_margin());
   reading.latest_ms = 0;
   for (const Votes::Vote& vote : votes.all()) {
     reading.latest_ms = std::max(reading.latest_ms, as_time_ms(time_of(vote, now)));

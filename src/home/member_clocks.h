@@ -2,14 +2,17 @@
 // group/group_time.h tells the whole story.
 //
 // A vote is as old as the packet that brought it, and the home cannot tell how old that is. So
-// there are two answers.
+// there are three answers.
 //
-//   earliest_ms  Most votes have reached this. Anything that cannot be undone goes by it, so one
-//                fast clock ends no hold and purges no retry record.
+//   attested_ms  Most members have themselves said that their votes have reached this. Anything
+//                that cannot be undone goes by it, so one fast clock, even the home's, ends no hold
+//                and purges no retry record. It lags by up to a heartbeat, unless the home asks.
+//   earliest_ms  The same, with each vote advanced by its age on the home's clock. It tells when to
+//                ask, and how long holds have left.
 //   latest_ms    No vote is known to be later. The home shows no hold that has ended by this time,
 //                so a stale vote cannot show a hold after its end.
 //
-// While the end of a hold lies between the two, operations on it wait.
+// While the end of a hold lies between the first and the last, operations on it wait.
 //
 // If the home's machine was paused with its clocks, all that it knows is behind by the pause. So a
 // call that depends on the time first waits until a majority has spoken since it arrived
@@ -36,7 +39,7 @@ class MemberClocks {
       : clock_(clock), transport_(transport), replica_(replica), group_(group) {}
 
   // Makes the next use read the members' clocks again, unless that was done a moment ago. Only
-  // these two change `earliest_ms`, so a command is stamped with the very time that it was judged
+  // these two change `attested_ms`, so a command is stamped with the very time that it was judged
   // by.
   void refresh(Instant now) {
     if (reading_ && now >= reading_->stale_at) reading_.reset();
@@ -44,7 +47,8 @@ class MemberClocks {
   // The same, however lately it was done. Call this when an entry has changed the anchors.
   void reread() { reading_.reset(); }
 
-  // Zero unless most members have votes.
+  // Both are zero unless most members have votes.
+  uint64_t attested_ms() const { return reading().attested_ms; }
   uint64_t earliest_ms() const { return reading().earliest_ms; }
   // The end of time, unless most members have votes.
   uint64_t latest_ms() const { return reading().latest_ms + since_reading_ms(); }
@@ -82,6 +86,7 @@ class MemberClocks {
     Instant stale_at;
     // The home's steady clock.
     int64_t own_ms = 0;
+    uint64_t attested_ms = 0;
     uint64_t earliest_ms = 0;
     uint64_t latest_ms = kLatestExpiryMs;
     std::optional<uint64_t> hold_start_ms;

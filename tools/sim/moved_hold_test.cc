@@ -178,6 +178,72 @@ TEST_P(MovedHold, LosesNothingOverManyMoves) {
   EXPECT_LE(late / 1ms, moving / 1ms);
 }
 
+// The target's time is 20 ms ahead, so it owes that to a distant hold that it adopts.
+TEST_P(MovedHold, DoesNotKeepOthersFromEndingWhileItsAdoptionIsBeingSaved) {
+  ASSERT_TRUE(alice.put("a filler", std::string(2000, 'a')).ok());
+  ASSERT_EQ(cluster.move({"a", "b"}, target), "");
+  for (Host* host : only_in(source, target)) freeze_for(cluster, *host, 20ms);
+  cluster.wait(3s);
+  hold(1h);
+  ASSERT_TRUE(alice.insert("a seat", "alice", {.ttl = 2s}).ok());
+  const Instant ended_by = cluster.now() + 2s;
+
+  cluster.wait(1700ms);
+  Trap& offers = cluster.intercept(is_offer);
+  ASSERT_TRUE(cluster.begin_move({"x", "y"}, target));
+  ASSERT_TRUE(cluster.wait_for(offers));
+  for (const uint64_t id : cluster.listing_of(target).members()) {
+    cluster.server(PeerId{id}).set_disk_behaviour({.min_latency = 300ms, .max_latency = 300ms});
+  }
+  offers.release();
+  cluster.wait(ended_by + 100ms - cluster.now());
+  EXPECT_EQ(alice.insert("a seat", "bob", {.timeout = 30s}).outcome, Outcome::kDone);
+}
+
+TEST_P(MovedHold, LosesNothingToASkipOfItsSourcesClock) {
+  hold(20s);
+  Trap& offers = cluster.intercept(is_offer);
+  ASSERT_TRUE(cluster.begin_move({"x", "y"}, target));
+  ASSERT_TRUE(cluster.wait_for(offers));
+  offers.disarm();
+  cluster.leader_of(source).host().clock().skip(900ms);
+  ASSERT_TRUE(alice.put("other", "v").ok());
+  cluster.wait(3s);
+  expect_the_end(60ms);
+}
+
+TEST_P(MovedHold, GainsNothingFromOneSlowClockThatClaimsToBeSynchronised) {
+  for (Host* host : cluster.hosts()) host->clock().set_daemon(Daemon::kAlways);
+  cluster.set_wall_error(*only_in(target, source)[0], -1s);
+  cluster.wait(3s);
+  hold();
+  ASSERT_EQ(cluster.move({"x", "y"}, target), "");
+  expect_the_end(60ms);
+}
+
+// Two of the source's members lose their steady clocks while the slice is sealed.
+TEST_P(MovedHold, GainsNothingFromAnOutageThatClocksVouchFor) {
+  for (Host* host : cluster.hosts()) host->clock().set_daemon(Daemon::kAlways);
+  cluster.wait(3s);
+  hold(20s);
+  Trap& offers = cluster.intercept(is_offer);
+  ASSERT_TRUE(cluster.begin_move({"x", "y"}, target));
+  ASSERT_TRUE(cluster.wait_for(offers));
+  const std::vector<Host*> hosts = only_in(source, target);
+  std::vector<SimulatedServer*> restarted;
+  for (SimulatedServer& server : cluster.servers()) {
+    if (std::ranges::count(hosts, &server.host()) == 0) continue;
+    server.kill();
+    server.clock_note.clear();
+    restarted.push_back(&server);
+  }
+  cluster.wait(1100ms);
+  offers.disarm();
+  for (SimulatedServer* server : restarted) server->start();
+  cluster.wait(10s);
+  EXPECT_LE(std::chrono::abs(earliness_of(cluster, "x hold", ends_at)) / 1ms, 60);
+}
+
 // The write is decided in the group that is ahead, and its intent moves there unresolved.
 TEST_P(MovedHold, DoesNotEndEarlyIfItMovesAsAnIntent) {
   const std::string large(2000, 'a');

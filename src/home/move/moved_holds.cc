@@ -31,11 +31,12 @@ int64_t least_wall_lead_ms(const Leadership& leadership) {
 
 pb::PresentTime present_time_of(const Leadership& source) {
   pb::PresentTime present;
-  const uint64_t owed_ms = source.group().hold_shift().owed_ms(source.present_ms());
+  const uint64_t stamp_ms = source.clocks().attested_ms();
+  const uint64_t time_ms = std::max(source.time_ms(), stamp_ms);
+  const uint64_t owed_ms = source.group().hold_shift().owed_ms(time_ms);
   // While the debt is due, it has been taken off the stamps already.
-  const uint64_t stamp_ms = source.clocks().earliest_ms();
   const bool is_due = source.group().hold_shift().due_ms(stamp_ms) != 0;
-  present.set_earliest_ms(std::max(source.present_ms() - owed_ms, is_due ? stamp_ms : 0));
+  present.set_earliest_ms(std::max(time_ms - owed_ms, is_due ? stamp_ms : 0));
   const HeardMembers heard = source.clocks().heard();
   const Votes votes = source.clocks().votes_of(heard);
   if (!votes.has_majority()) return present;
@@ -56,8 +57,11 @@ std::optional<int64_t> shift_for(const pb::PresentTime& source, Leadership& targ
   int64_t shift_ms = static_cast<int64_t>(*start_ms) + 1 -
                      static_cast<int64_t>(std::min(source.earliest_ms(), kLatestExpiryMs));
   if (source.is_synchronised() && present_time_of(target).is_synchronised()) {
-    shift_ms = std::clamp<int64_t>(source.wall_lead_ms(), -net::kFarthestMs, net::kFarthestMs) -
-               least_wall_lead_ms(target);
+    const int64_t by_walls_ms =
+        std::clamp<int64_t>(source.wall_lead_ms(), -net::kFarthestMs, net::kFarthestMs) -
+        least_wall_lead_ms(target);
+    // Wall clocks may only narrow what has been measured, since one of them may be wrong.
+    shift_ms = std::min(shift_ms, by_walls_ms);
   }
   shift_ms += beyond_ms;
   // An end that is a moment too late is not worth changing.

@@ -9,7 +9,8 @@
 
 namespace roamtree::home {
 
-// What the source's home states with an offer.
+// What the source's home states with an offer. Most members must have votes, and have just spoken:
+// the holds gain as much as their word is old.
 pb::PresentTime present_time_of(const Leadership& source);
 
 // What the target must add to the ends of the offer's holds. A majority must have spoken since the

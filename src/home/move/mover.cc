@@ -279,9 +279,19 @@ void Mover::seal(GroupId target, Move& move) {
   }
 }
 
+// Asks the members for their clocks. Returns true once for each answer that gives the group a time.
+bool Mover::knows_the_time(Move& move) {
+  if (!move.clocks_asked) move.clocks_asked = leadership_.take_read_ticket();
+  if (leadership_.confirmed_reads() < *move.clocks_asked) return false;
+  move.clocks_asked.reset();
+  leadership_.reread_clocks();
+  return leadership_.clocks().attested_ms() != 0;
+}
+
 void Mover::offer(GroupId target, Move& move, Instant now) {
   if (now < move.ask_at || leadership_.is_shifting_holds()) return;
   if (offered_bytes_ >= kMostOfferedBytesPerTurn) return;
+  if (leadership_.group().has_holds() && !knows_the_time(move)) return;
   std::optional<group::PackedSlice> packed =
       group::pack_slice(leadership_.group(), leadership_.nodes(), move.range);
   if (!packed) return;
@@ -295,7 +305,6 @@ void Mover::offer(GroupId target, Move& move, Instant now) {
   const size_t bytes = std::max(packed->slice.ByteSizeLong(), kUsualOfferBytes);
   pb::MoveMessage& message = ask(target, move, now);
   *message.mutable_offer() = std::move(packed->slice);
-  leadership_.reread_clocks();
   *message.mutable_present() = present_time_of(leadership_);
   move.ask_at += kTimePerFurtherByte * static_cast<int64_t>(bytes - kUsualOfferBytes);
 }

@@ -152,6 +152,8 @@ class Mover {
     // When to hand the group over, if the offers are still unanswered.
     Instant hand_over_at = kNever;
     std::optional<replica::LogIndex> logged_at;
+    // Before each offer that may have holds.
+    std::optional<raft::ReadTicket> clocks_asked;
     uint64_t rows = 0;
     uint64_t pages = 0;
     pb::MoveOutcome outcome;
@@ -170,6 +172,7 @@ class Mover {
   bool allow_for_records(Move& move, KeyRange& slice);
   void measure(Move& move);
   void seal(GroupId target, Move& move);
+  bool knows_the_time(Move& move);
   void offer(GroupId target, Move& move, Instant now);
   void ask_fate(GroupId target, Move& move, Instant now);
   void take_fate(const pb::MoveFate& fate, Move& move);

@@ -1,0 +1,34 @@
+// One machine whose monotonic clock is too fast shortens no hold, even while it is the home.
+#include <gtest/gtest.h>
+
+#include "sim/time_story.h"
+
+namespace roamtree::sim {
+namespace {
+
+class RacingClock : public DoubtfulTime {
+ protected:
+  // Each write has the home stamp an entry, just after its clock has skipped.
+  void expect_skips_to_cost_nothing(Duration skip) {
+    MachineClock& clock = cluster.home_of("seat").host().clock();
+    ASSERT_TRUE(hold(20s).ok());
+    while (cluster.now() < hold_ends_at - 10s) {
+      clock.skip(skip);
+      ASSERT_TRUE(alice.put("other", "v").ok());
+      cluster.wait(470ms);
+    }
+    expect_the_hold_to_end_on_time();
+  }
+};
+
+TEST_F(RacingClock, ThatSkipsNearlyASecondEndsNoHold) { expect_skips_to_cost_nothing(900ms); }
+
+TEST_F(RacingClock, NorOneThatSkipsLessThanAHeartbeat) { expect_skips_to_cost_nothing(50ms); }
+
+TEST_F(RacingClock, NorOneThatRunsAtThriceTheRate) {
+  cluster.home_of("seat").host().clock().set_rate(3);
+  expect_skips_to_cost_nothing(20ms);
+}
+
+}  // namespace
+}  // namespace roamtree::sim
