@@ -4,6 +4,7 @@
 
 #include "base/probes.h"
 #include "base/uuid.h"
+#include "home/atomic/part_holds.h"
 #include "walk/operation.h"
 #include "walk/steps.h"
 #include "walk/travel.h"
@@ -302,6 +303,9 @@ void Writer::answer(const pb::Continuation& continuation, group::ApplyResult& ap
     reply.set_expiry_ms(result.expiry_ms());
     leadership_.clocks().tell_rows_time(reply);
     reply.set_shifted_ms(leadership_.group().hold_shift().total_ms() - result.total_shift_ms());
+  }
+  if (continuation.write().kind() == pb::Write::PREPARE) {
+    tell_of_holds(continuation, leadership_, reply);
   }
   if (apply_result.status != pb::Reply::LEAF_CHANGED) return;
   RT_REACHED("home: a write met a newer leaf than its caller had read");

@@ -5,6 +5,7 @@
 #include "base/bound.h"
 #include "base/probes.h"
 #include "base/serialize.h"
+#include "home/atomic/part_holds.h"
 #include "home/eras.h"
 
 namespace roamtree::home {
@@ -137,6 +138,8 @@ void Coordinator::take_answer(uint64_t id, const Part& part, const pb::Reply& re
     listed.mutable_steps()->Add(taken.indexes.begin(), taken.indexes.end());
     attempt.keys.push_back(std::move(taken.steps));
   }
+  attempt.holds_end_at = std::min(attempt.holds_end_at, holds_stand_until(reply, attempt.began_at));
+  restate_ends(reply, clock_.now() - attempt.began_at, leadership_, *result.mutable_results());
   take_results(attempt, part, result);
   const bool has_failed = attempt.decision.results().has_failure();
   if (!has_failed && !left.steps.empty()) {
@@ -178,6 +181,10 @@ void Coordinator::take_results(Attempt& attempt, const Part& part, pb::PartResul
 bool Coordinator::decide(Attempt& attempt, Instant now) {
   if (attempt.ticket > mark_gate_.cleared() && !planted(Bug::kDecideWithoutAsking)) return false;
   if (!leadership_.is_followed(now)) return false;
+  if (clock_.now() >= attempt.holds_end_at && !attempt.decision.results().has_failure()) {
+    give_way(attempt);
+    return true;
+  }
   const group::OwnedBranch* owned =
       leadership_.group().owned_branches().find_served(attempt.write.key());
   const bool has_moved = owned == nullptr || owned->epoch != attempt.decision.epoch();

@@ -48,6 +48,7 @@
 //
 //   - If a part is refused or unanswered, the attempt ends, and the caller is told to try again.
 //   - If the attempt must give way to an earlier one, the home pauses, and makes another.
+//     So it does if a hold that a part has found may have ended before the decision (part_holds.h).
 //   - If the home is deposed, its attempts that it has not logged are over, and their writes are
 //     sent on. The next home resolves the commit records that it finds.
 //   - If two homes cannot reach each other, they go by other members (routing/detours.h).
@@ -114,6 +115,8 @@ class Coordinator {
     uint64_t request = 0;
     size_t bytes = 0;
     Instant began_at;
+    // When the first hold that its parts have found may end.
+    Instant holds_end_at = kNever;
     // How many parts have been sent, and how many of those are yet to answer.
     int sent = 0;
     int awaited = 0;
