@@ -116,6 +116,8 @@ std::string issue(const CertsRequest& request, Role role) {
 }
 
 std::string write_folders(const CertsRequest& request) {
+  make_folders(request.directory);
+  const net::Descriptor lock = lock_directory(request.directory);
   std::string report;
   const fs::path authority = request.directory / kAuthorityFolder;
   if (!fs::exists(authority / net::kAuthorityFile)) {

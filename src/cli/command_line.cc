@@ -32,13 +32,32 @@ Failure usage(const CLI::App& app, std::string_view problem) {
                    chosen.empty() ? "" : chosen.front()->get_name() + " ");
 }
 
-bool takes_a_value(const CLI::App& app, const std::string& flag) {
-  if (!flag.starts_with("--")) return false;
-  const CLI::Option* option = app.get_option_no_throw(flag);
-  if (option != nullptr && option->get_items_expected_max() > 0) return true;
-  return std::ranges::any_of(app.get_subcommands({}), [&](const CLI::App* command) {
-    return takes_a_value(*command, flag);
-  });
+// Null unless the command, or one that it belongs to, has such a flag.
+const CLI::Option* find_flag(const CLI::App& command, const std::string& name) {
+  if (!name.starts_with('-')) return nullptr;
+  const CLI::Option* flag = command.get_option_no_throw(name);
+  return flag != nullptr || command.get_parent() == nullptr
+             ? flag
+             : find_flag(*command.get_parent(), name);
+}
+
+bool takes_a_value(const CLI::App& command, const std::string& name) {
+  const CLI::Option* flag = find_flag(command, name);
+  return flag != nullptr && flag->get_items_expected_max() > 0;
+}
+
+// A shell passes no word for an empty variable that has no quotes, and the next flag must not take
+// its place.
+void require_no_flag(const CLI::App& command, const std::string& flag, const std::string& value) {
+  if (value != "--" && find_flag(command, value.substr(0, value.find('='))) == nullptr) return;
+  throw bad_input("{0} has no value before {1}; give one, or write {0}={1} if that is its value.",
+                  flag, escape(value));
+}
+
+const CLI::App& command_after(const CLI::App& command, const std::string& word) {
+  const std::vector<const CLI::App*> named =
+      command.get_subcommands([&](const CLI::App* inner) { return inner->check_name(word); });
+  return named.empty() ? command : *named.front();
 }
 
 // The arguments, last first, as CLI11 wants them. It would take whatever follows `--flag=` for that
@@ -46,17 +65,21 @@ bool takes_a_value(const CLI::App& app, const std::string& flag) {
 std::vector<std::string> arguments_for(const CLI::App& app, int argc, const char* const* argv) {
   std::vector<std::string> arguments;
   bool flags_have_ended = false;
+  const CLI::App* command = &app;
   for (int i = 1; i < argc; i++) {
     std::string& word = arguments.emplace_back(argv[i]);
     flags_have_ended |= word == "--";
     if (flags_have_ended) continue;
     if (word == "++") {
       word = kTwoPluses;
-    } else if (word.ends_with('=') && takes_a_value(app, word.substr(0, word.size() - 1))) {
+    } else if (word.ends_with('=') && takes_a_value(*command, word.substr(0, word.size() - 1))) {
       word.pop_back();
       arguments.emplace_back();
-    } else if (takes_a_value(app, word) && i + 1 < argc) {
-      arguments.emplace_back(argv[++i]);
+    } else if (takes_a_value(*command, word) && i + 1 < argc) {
+      require_no_flag(*command, word, argv[++i]);
+      arguments.emplace_back(argv[i]);
+    } else {
+      command = &command_after(*command, word);
     }
   }
   std::ranges::reverse(arguments);
@@ -75,6 +98,20 @@ bool asks_only_for_help(const CLI::App& app, const std::vector<std::string>& wor
   return words.at(ends_in_help ? 1 : 0) == app.get_name();
 }
 
+// A flag that comes before the command's name counts as the command's own, unless that is given
+// too.
+void pass_flags_on(CLI::App& app) {
+  for (CLI::Option* flag : app.get_options()) {
+    if (flag->get_items_expected_max() == 0) continue;
+    flag->each([&app, name = flag->get_name()](const std::string& value) {
+      for (CLI::App* command : app.get_subcommands()) {
+        CLI::Option* own = command->get_option_no_throw(name);
+        if (own != nullptr && own->empty()) own->add_result(value);
+      }
+    });
+  }
+}
+
 // CLI11 runs the chosen command as the last step of parsing.
 void parse_and_run(int argc, const char* const* argv) {
   ClusterFlags cluster;
@@ -82,6 +119,7 @@ void parse_and_run(int argc, const char* const* argv) {
   app.set_version_flag("--version", std::string("roamtree ") + version::full());
   app.require_subcommand(0, 1);
   cluster.add_to(app);
+  pass_flags_on(app);
   add_record_commands(app, cluster);
   add_step_commands(app, cluster);
   add_claim_command(app, cluster);

@@ -1,5 +1,8 @@
 #include "cli/durable_files.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <utility>
 
 #include "cli/draft_file.h"
@@ -25,6 +28,14 @@ void make_folders(const fs::path& path) {
     const store::Status synced = store::sync_directory(parent);
     if (!synced.ok()) throw Failure(Outcome::kBadInput, synced.sentence);
   }
+}
+
+net::Descriptor lock_directory(const fs::path& directory) {
+  net::Descriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock || flock(lock.get(), LOCK_EX) != 0) {
+    throw bad_input("Cannot use {} as a directory; check what --dir names.", directory.string());
+  }
+  return lock;
 }
 
 }  // namespace roamtree::cli

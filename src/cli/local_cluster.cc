@@ -276,7 +276,7 @@ void up(const UpRequest& request) {
   }
   // The lock refuses anything else that has this name.
   if (!fs::exists(directory)) make_folders(directory);
-  const net::Descriptor lock = lock_roster(directory);
+  const net::Descriptor lock = lock_directory(directory);
   LocalCluster cluster(directory, updated_roster(directory, request));
   cluster.bring_up(request.replicas, request.timeout);
   if (request.replicas) cluster.set_replicas(*request.replicas, request.timeout);
@@ -284,7 +284,7 @@ void up(const UpRequest& request) {
 }
 
 void down(const fs::path& directory) {
-  const net::Descriptor lock = lock_roster(directory);
+  const net::Descriptor lock = lock_directory(directory);
   const std::optional<Roster> roster = Roster::read(directory);
   if (!roster) {
     throw bad_input("No cluster was started in {}; give the --dir that `roamtree up` was given.",

@@ -1,7 +1,5 @@
 #include "cli/roster.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <fstream>
@@ -53,14 +51,6 @@ void Roster::write(const std::filesystem::path& directory) const {
   placed.home_path = escape(std::filesystem::canonical(directory).string());
   placed.home_inode = inode_of(directory);
   save_file(directory / kFileName, nlohmann::json(placed).dump(2) + '\n', Readers::kAll);
-}
-
-net::Descriptor lock_roster(const std::filesystem::path& directory) {
-  net::Descriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock || flock(lock.get(), LOCK_EX) != 0) {
-    throw bad_input("Cannot use {} as a directory; check what --dir names.", directory.string());
-  }
-  return lock;
 }
 
 }  // namespace roamtree::cli

@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "cli/daemon.h"
-#include "net/socket.h"
 
 namespace roamtree::cli {
 
@@ -31,8 +30,5 @@ struct Roster {
   std::map<std::string, std::string> flags;
   std::vector<int> cpus;
 };
-
-// Waits until no other `up` or `down` works there, and keeps them out while the result lives.
-net::Descriptor lock_roster(const std::filesystem::path& directory);
 
 }  // namespace roamtree::cli

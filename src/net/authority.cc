@@ -132,6 +132,8 @@ std::vector<PemFile> issue_credentials(const fs::path& authority,
                                        const CertificateRequest& request) {
   const auto issuer = read<Certificate>(authority / kAuthorityFile, PEM_read_bio_X509);
   const auto issuers_key = read<Key>(authority / kKeyFile, PEM_read_bio_PrivateKey);
+  require(X509_check_private_key(issuer.get(), issuers_key.get()) == 1,
+          "match the authority's key with its certificate");
   const Key key = make_key();
   const Certificate certificate = draft(*key, request.life);
   add_to_subject(*certificate, NID_organizationalUnitName, name_of(request.principal.role));
