@@ -10,11 +10,12 @@
 //    group logs an *anchor* for each member: that ID and an offset. The member's *vote* is its
 //    steady clock plus the offset. It has none while the IDs differ.
 //
-// 2. Stamps and dates (home/member_clocks.h). The home stamps the time that most votes have
-//    reached. It dates a hold by the latest vote of a majority that has spoken since the call
-//    began. Any two majorities share a member, and no clock runs fast. So from a hold's date to any
-//    later stamp is no more than has really passed, whichever clocks were paused and whoever is the
-//    home. If one of those votes has strayed ahead, the hold waits for step 3, or it would be late.
+// 2. Stamps and dates (home/member_clocks.h). The home stamps the time that most members have
+//    themselves told it. It dates a hold by the latest vote of a majority that has spoken since the
+//    call began. Any two majorities share a member, and most clocks do not run fast. So from a
+//    hold's date to any later stamp is no more than has really passed, whichever clocks were paused
+//    and whoever is the home. If one of those votes has strayed ahead, the hold waits for step 3,
+//    or it would be late.
 //
 // 3. Anchoring (home/timekeeper.h). The home anchors a member that is new, has rebooted or has
 //    strayed, at no later a time than most votes have reached. So that never advances the time. Of

@@ -13,6 +13,11 @@ constexpr int64_t kMostSpreadMs = 1000;
 
 bool is_bounded(const net::HeardClock& clock) { return clock.echoed_ms != 0; }
 
+// A vote that no round trip has bounded is given no benefit of the doubt.
+int64_t farthest_ahead_ms(const Votes::Vote& vote) {
+  return is_bounded(*vote.clock) ? vote.most_ahead_ms() : vote.least_ahead_ms();
+}
+
 }  // namespace
 
 Anchoring::Anchoring(std::span<const PeerId> voters, const HeardMembers& heard, uint64_t logged_ms,
@@ -43,8 +48,7 @@ Anchoring::Bounds Anchoring::vouched_for(const Votes& cast, const Bounds& time) 
   const int64_t lead_ms = timekeeping_.synchronised_lead_ms();
   // Each wall clock speaks only for itself, or one wrong machine could vouch for its own vote.
   const int64_t vouched_ms = cast.reached_by_most([&](const Votes::Vote& vote) {
-    const int64_t vote_ms = is_bounded(*vote.clock) ? vote.most_ahead_ms() : vote.least_ahead_ms();
-    return vote_ms + vote.wall_lead_ms() - lead_ms;
+    return farthest_ahead_ms(vote) + vote.wall_lead_ms() - lead_ms;
   });
   for (const Votes::Vote& vote : cast.all()) {
     const int64_t excess_ms = std::max<int64_t>(lead_ms - vote.wall_lead_ms(), 0);
@@ -89,7 +93,21 @@ bool Anchoring::begin_anew(std::optional<int64_t> lead_ms, bool trusts_any_clock
   for (const HeardMember& member : heard_) {
     if (is_trusted(member)) set_anchor(member, member.clock.stamp.wall_lead_ms - *lead_ms);
   }
-  return true;
+  if (is_backed_by_most_voters()) return true;
+  timekeeping_.clear_anchors();
+  return false;
+}
+
+// If only three of four voters are anchored, two votes decide the time. Wall clocks must not do so
+// with fewer than a majority of all the voters, so the third has to agree.
+bool Anchoring::is_backed_by_most_voters() const {
+  const Votes cast = votes();
+  if (cast.majority() > voters_.size() / 2) return true;
+  const int64_t decided_ms = cast.reached_by_most(&Votes::Vote::least_ahead_ms);
+  const auto agrees = [&](const Votes::Vote& vote) {
+    return farthest_ahead_ms(vote) >= decided_ms - kClockToleranceMs;
+  };
+  return std::cmp_greater(std::ranges::count_if(cast.all(), agrees), voters_.size() / 2);
 }
 
 void Anchoring::mend(bool is_patient, int64_t least_before_ms) {

@@ -45,6 +45,7 @@ class Anchoring {
 
   Votes votes() const { return {voters_, heard_, &timekeeping_}; }
   Bounds bounds() const;
+  bool is_backed_by_most_voters() const;
   Bounds vouched_for(const Votes& cast, const Bounds& time) const;
   bool needs_anchor(const HeardMember& member, const Bounds& time, int64_t most_ahead_ms) const;
   bool is_voter(const pb::Timekeeping::Anchor& anchor) const;

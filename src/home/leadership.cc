@@ -34,6 +34,7 @@ std::optional<replica::LogIndex> Leadership::propose(pb::Command& command) {
     time_set_at_ = *index;
     highest_stamp_ms_ = 0;
   }
+  if (command.has_adopt() || command.has_end_move()) keys_come_at_ = *index;
   if (command.adopt().slice().has_doubt()) {
     owed_ms_ = std::max(unapplied_debt_ms(), command.adopt().slice().doubt().owed_ms());
     owed_at_ = *index;

@@ -59,6 +59,8 @@ class Leadership {
   // Whether a command that was proposed in this term has been applied. Valid while `is_held`.
   bool has_applied(replica::LogIndex index) const { return replica_.applied_index() >= index; }
   bool has_applied_earlier_terms() const { return has_applied(first_index_); }
+  // Whether a command that is logged now may find keys that the group does not serve yet.
+  bool may_gain_keys() const { return !has_applied(keys_come_at_); }
 
   const group::Group& group() const { return group_; }
   // The group's nodes. Asking for one that is not in memory starts to load it.
@@ -103,6 +105,8 @@ class Leadership {
   // The latest entry that changes the anchors, and the latest that relabels the time as well.
   replica::LogIndex anchors_set_at_{};
   replica::LogIndex time_set_at_{};
+  // The latest that adopts a slice, or may take one back.
+  replica::LogIndex keys_come_at_{};
   // The latest that adopts holds which are owed time, and the most that any unapplied one owes.
   replica::LogIndex owed_at_{};
   uint64_t owed_ms_ = 0;

@@ -176,7 +176,7 @@ bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& own
 bool Writer::may_log(const pb::Continuation& continuation, const group::OwnedBranch& owned) {
   if (!leadership_.takes_proposals()) return false;
   if (leadership_.is_shifting_holds() &&
-      (may_hold(continuation) || depends_on_time(continuation))) {
+      (may_hold(continuation) || depends_on_time(continuation) || leadership_.may_gain_keys())) {
     return false;
   }
   if (logged_.bytes() >= max_logged_bytes_) {

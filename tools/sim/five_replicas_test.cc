@@ -93,6 +93,24 @@ TEST_F(FiveReplicas, CallNoThirdServerSafeToStop) {
   EXPECT_EQ(count_safe(), 0);
 }
 
+// Three of the four voters that are left claim to be synchronised, and two of those are wrong.
+TEST_F(FiveReplicas, LetNoTwoClocksVouchForAnOutage) {
+  members[1]->host().clock().set_daemon(MachineClock::Daemon::kNever);
+  members[4]->kill();
+  cluster.wait(7s);
+  ASSERT_TRUE(alice.insert("held", "alice", {.ttl = 300s}).ok());
+  for (SimulatedServer* server : {members[2], members[3]}) {
+    server->kill();
+    server->clock_note.clear();
+    server->host().clock().set_daemon(MachineClock::Daemon::kAlways);
+    cluster.set_wall_error(server->host(), 400s);
+    server->start();
+  }
+  cluster.wait(5s);
+  EXPECT_EQ(bob.insert("held", "bob").value, "alice");
+  for (SimulatedServer* server : members) cluster.set_wall_error(server->host(), 0s);
+}
+
 // Two votes are ahead of the three that date the hold, and are then a majority of those left.
 TEST(FiveReplicasTime, AHoldDoesNotEndEarlyWhenThoseThatDatedItAreDemoted) {
   ClusterSettings settings{

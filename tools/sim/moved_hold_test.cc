@@ -244,6 +244,39 @@ TEST_P(MovedHold, GainsNothingFromAnOutageThatClocksVouchFor) {
   EXPECT_LE(std::chrono::abs(earliness_of(cluster, "x hold", ends_at)) / 1ms, 60);
 }
 
+// The target has no hold yet, but its log has the adoption and then a relabelling.
+TEST_P(MovedHold, IsNotTakenForEndedWhileItsNewGroupIsRelabelled) {
+  ASSERT_TRUE(alice.put("w1", std::string(2000, 'a')).ok());
+  ASSERT_EQ(cluster.move({"w", "x"}, target), "");
+  ASSERT_TRUE(alice.insert("x1", std::string(2000, 'a'), {.ttl = 300s}).ok());
+  for (SimulatedServer& server : cluster.servers()) cluster.set_wall_error(server.host(), 400s);
+  cluster.wait(2s);
+  ASSERT_TRUE(alice.put("w2", "v").ok());
+
+  Trap& offers = cluster.intercept(is_offer);
+  ASSERT_TRUE(cluster.begin_move({"x", "y"}, target));
+  ASSERT_TRUE(cluster.wait_for(offers));
+  const auto hang_disks = [&](bool hung) {
+    for (const uint64_t id : cluster.listing_of(target).members()) {
+      cluster.server(PeerId{id}).set_disk_behaviour({.hung = hung});
+    }
+  };
+  hang_disks(true);
+  offers.release();
+  cluster.wait(50ms);
+  SimulatedServer& home = cluster.leader_of(target);
+  home.host().post([&] { home.process().reset_time(); });
+  Pending claimed;
+  alice.host().post([&] {
+    alice.engine().claim({{"w", 1, 1, 1}, {"x", 1, 1, 1}}, 1, "bob", {},
+                         [&](Result result) { claimed = std::move(result); });
+  });
+  cluster.wait(50ms);
+  hang_disks(false);
+  ASSERT_TRUE(cluster.wait_for(claimed));
+  EXPECT_EQ(claimed->outcome, Outcome::kNo);
+}
+
 // The write is decided in the group that is ahead, and its intent moves there unresolved.
 TEST_P(MovedHold, DoesNotEndEarlyIfItMovesAsAnIntent) {
   const std::string large(2000, 'a');
