@@ -75,6 +75,9 @@ inline constexpr FeatureLevel kTopDropsBoundaries{3};
 // tells it from the very same write by a copy of its client.
 inline constexpr FeatureLevel kNonces{4};
 
+// A session keeps a cancellation for each key at which a write was cancelled (group/sessions.h).
+inline constexpr FeatureLevel kCancellationsByKey{7};
+
 // Retry records hold fingerprints in which no two differences can cancel (group/fingerprint.h).
 inline constexpr FeatureLevel kUnseededFingerprints{3};
 

@@ -61,6 +61,13 @@ inline uint64_t session_fingerprint(const LoggedWrite& write, FeatureLevel level
   return (write.nonce == 0 ? without_nonce : hash_of(without_nonce, write.nonce, 0)) | 1;
 }
 
+// For the cancellation of a write with a session ID. It is even, and so no write's. A claim or a
+// take may be cancelled at several keys of one group, and a move may part those, so each needs a
+// record of its own.
+inline uint64_t cancellation_fingerprint(std::string_view key, FeatureLevel level) {
+  return (level < kCancellationsByKey ? 0 : hash_of(key) << 2) | 2;
+}
+
 // A record does not say at which level it was made, and it may have come from another group. So a
 // search tries a level for each kind of fingerprint.
 inline constexpr std::array kFingerprintLevels{kUnseededFingerprints, kFirstFeatureLevel};

@@ -129,7 +129,16 @@ RetryRecords::Lookup RetryRecords::read_further_rows(tree::NodeSource& nodes,
 }
 
 bool RetryRecords::is_acknowledged(const LoggedWrite& write) const {
-  return !write.has_caller_id() && sessions_.is_acknowledged(write.session_id);
+  return !write.has_caller_id() && sessions_.is_acknowledged(write.session_id, write.key);
+}
+
+std::optional<bool> RetryRecords::is_cancelled(tree::NodeSource& nodes,
+                                               const LoggedWrite& write) const {
+  if (write.nonce == 0) return false;
+  if (!write.has_caller_id()) return is_acknowledged(write);
+  const std::string key = row_key_of_cancellation(write);
+  const std::optional<IdGenerations::Found> row = table_.find_first(nodes, {&key, 1});
+  return row ? std::optional(row->key == 0) : std::nullopt;
 }
 
 void RetryRecords::acknowledge(const LoggedWrite& write) {
@@ -174,9 +183,10 @@ bool RetryRecords::has_room_for(const LoggedWrite& write, uint64_t value_bytes) 
 bool RetryRecords::record(tree::Edit& edit, const LoggedWrite& write, const pb::WriteResult& result,
                           uint64_t now_ms) {
   if (!write.has_caller_id()) {
-    const uint64_t request = write.kind == pb::Write::CANCEL ? Sessions::kCancellation
-                             : is_bounded()                  ? session_fingerprint(write, level_)
-                                                             : Sessions::kAnyRequest;
+    const uint64_t request = write.kind == pb::Write::CANCEL
+                                 ? cancellation_fingerprint(write.key, level_)
+                             : is_bounded() ? session_fingerprint(write, level_)
+                                            : Sessions::kAnyRequest;
     sessions_.record(write.session_id, request, write.key, result);
     return true;
   }

@@ -24,10 +24,10 @@
 // caller is told that the outcome is unknown.
 //
 // The client then *cancels* the write (client/abandoned_writes.h), with a write that only leaves a
-// record. For a session ID, that record acknowledges the one number. A caller's ID must still be
-// good for a later call, so there the record is filed under an ID made from the caller's and the
-// call's *nonce*, a random number in each of its attempts. Either record has the write's own date,
-// and so lasts until the write is too old to run.
+// record. For a session ID, that record acknowledges the one number at its key. A caller's ID must
+// still be good for a later call, so there the record is filed under an ID made from the caller's
+// and the call's *nonce*, a random number in each of its attempts. Either record has the write's
+// own date, and so lasts until the write is too old to run.
 //
 // The group's part is in WriteApplier::apply, which takes the first of these cases that fits:
 //
@@ -125,6 +125,8 @@ class RetryRecords {
   // Sets `result` if the record is found.
   Lookup find(tree::NodeSource& nodes, const LoggedWrite& write, pb::WriteResult& result) const;
   bool is_acknowledged(const LoggedWrite& write) const;
+  // Whether this attempt's call has been cancelled at its key, even if its ID has a record there.
+  std::optional<bool> is_cancelled(tree::NodeSource& nodes, const LoggedWrite& write) const;
   // Drops the records that this attempt acknowledges. `record` does so too.
   void acknowledge(const LoggedWrite& write);
   // Whether this write's record would fit. `leaf` is the leaf that covers its key.

@@ -90,11 +90,15 @@ bool Sessions::find(const LoggedWrite& write, pb::WriteResult& result) const {
   return record != nullptr;
 }
 
-bool Sessions::is_acknowledged(const SessionId& id) const {
+bool Sessions::is_acknowledged(const SessionId& id, std::string_view key) const {
   const auto session = sessions_.find(id.session);
   if (session == sessions_.end()) return false;
   if (id.sequence < session->second.acknowledged) return true;
-  return session->second.records.find({id.sequence, kCancellation}) != nullptr;
+  if (!session->second.has_record_under(id.sequence)) return false;
+  return std::ranges::any_of(std::array{kCancellationsByKey, kNonces}, [&](FeatureLevel level) {
+    return session->second.records.find({id.sequence, cancellation_fingerprint(key, level)}) !=
+           nullptr;
+  });
 }
 
 void Sessions::acknowledge(const SessionId& id) {

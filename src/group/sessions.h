@@ -29,16 +29,14 @@ class Sessions {
   // Records that were made below the feature level kBoundedRetryRecords have this fingerprint, and
   // answer any request with their number.
   static constexpr uint64_t kAnyRequest = 0;
-  // The record of a cancellation has this one, which is even, and so no write's.
-  static constexpr uint64_t kCancellation = 2;
 
   // Has the processor fetch what a write with this ID will touch.
   void prefetch(const SessionId& id) const;
   // Whether the write has a record. If so, this sets `result`.
   bool find(const LoggedWrite& write, pb::WriteResult& result) const;
   // Whether the session has promised never to ask about this number again, by its mark or by a
-  // cancellation.
-  bool is_acknowledged(const SessionId& id) const;
+  // cancellation at this key.
+  bool is_acknowledged(const SessionId& id, std::string_view key) const;
   // Drops the records that `id` acknowledges. `record` does so too.
   void acknowledge(const SessionId& id);
   void record(const SessionId& id, uint64_t fingerprint, std::string_view key,

@@ -218,6 +218,11 @@ WriteApplier::IdCheck WriteApplier::check_request_id(const LoggedWrite& write,
     case RetryRecords::Lookup::kNodeMissing:
       return IdCheck::kNodeMissing;
     case RetryRecords::Lookup::kFound:
+      if (walk::travels(write.kind)) {
+        const std::optional<bool> is_cancelled = retry_records_.is_cancelled(nodes_, write);
+        if (!is_cancelled) return IdCheck::kNodeMissing;
+        apply_result.is_cancelled = *is_cancelled;
+      }
       apply_result.status = status_of(apply_result.result);
       return IdCheck::kAnswered;
     case RetryRecords::Lookup::kIdReused:

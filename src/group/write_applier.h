@@ -34,6 +34,9 @@ struct ApplyResult {
   pb::WriteResult result;
   // With ID_TOO_OLD: the write's session has already acknowledged this ID.
   bool acknowledged = false;
+  // A visit found a record, but its call has been cancelled here, so it must go no further. The
+  // record may be that of a later call with the same ID, which the cancellation did not follow.
+  bool is_cancelled = false;
   // With OVERLOADED: other sessions have taken the room, and not this one's own records.
   bool no_room_for_session = false;
 
@@ -43,6 +46,7 @@ struct ApplyResult {
     status = pb::Reply::DONE;
     result.Clear();
     acknowledged = false;
+    is_cancelled = false;
     no_room_for_session = false;
   }
 };

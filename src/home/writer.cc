@@ -270,6 +270,7 @@ void Writer::finish(LoggedWrites::Entry& logged, group::ApplyResult& apply_resul
   if (!apply_result.owned || apply_result.held_up) {
     waiting_.add(continuation);
   } else if (apply_result.status != pb::Reply::DONE || !apply_result.result.has_value() ||
+             apply_result.is_cancelled ||
              !traveller_.take(continuation, *apply_result.result.mutable_value())) {
     answer(continuation, apply_result, logged.is_congested);
   }

@@ -70,6 +70,34 @@ TEST_P(UnfinishedTravel, AnUnknownClaimTakesNoSeatThatItsClientHasSinceSeenFree)
   EXPECT_EQ(all_keys(), (Keys{"a1", "b1"}));
 }
 
+TEST_P(UnfinishedTravel, ARepeatsRecordSendsNoCancelledAttemptOn) {
+  const TakeOptions once{.request_id = cluster.new_request_id(), .timeout = 500ms};
+  Trap& late = abandon_on_the_way_to(pb::Write::TAKE, "a", [&] {
+    return &begin_take(alice, {"a", "c"}, once);
+  });
+  ASSERT_EQ(alice.get("b1").outcome, Outcome::kNo);
+  abandon_on_the_way_to(pb::Write::TAKE, "b", [&] { return &begin_take(alice, {"a", "c"}, once); });
+  ASSERT_TRUE(alice.put("b1", "job").ok());
+  late.release();
+  cluster.wait(1s);
+  EXPECT_EQ(all_keys(), Keys{"b1"});
+}
+
+// The claim is cancelled at "a1" and at "az1", which are in one group until either moves.
+TEST_P(UnfinishedTravel, AMovePartsTwoCancellationsOfOneClaim) {
+  fill({"a1", "b1"});
+  Trap& late = abandon_on_the_way_to(pb::Write::CLAIM, "az1", [&] {
+    return &begin_claim(alice, {{"a", 1, 1, 1}, {"b", 1, 1, 1}, {"az", 1, 1, 1}}, 1,
+                        {.timeout = 500ms});
+  });
+  ASSERT_EQ(end_of(begin(alice, &client::Engine::get, "az1", ReadOptions{.timeout = 10s})).outcome,
+            Outcome::kNo);
+  move_away({"az", "b"});
+  late.release();
+  cluster.wait(1s);
+  EXPECT_EQ(all_keys(), (Keys{"a1", "b1"}));
+}
+
 TEST_P(UnfinishedTravel, ACallersIdThatHasPassedAGroupIsNotSaidToBeRefused) {
   const TakeOptions once{.request_id = cluster.new_request_id(), .timeout = 2s};
   EXPECT_EQ(take_up_to_a_pin(once).outcome, Outcome::kUnknown);
