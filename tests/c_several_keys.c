@@ -111,6 +111,11 @@ static void ranges(void) {
   expect(result, ROAMTREE_DONE, NULL);
   const roamtree_write_options only_if = {sizeof only_if, .if_value = &a};
   expect(roamtree_delete_range(client, a, end, &only_if), ROAMTREE_BAD_INPUT, NULL);
+  const roamtree_bytes empty = {NULL, 0};
+  expect(roamtree_take(client, a, empty, 1, NULL), ROAMTREE_BAD_INPUT, NULL);
+  expect(roamtree_delete_range(client, a, empty, NULL), ROAMTREE_BAD_INPUT, NULL);
+  expect(roamtree_delete_range(client, empty, end, NULL), ROAMTREE_BAD_INPUT, NULL);
+  CHECK(roamtree_first_key().size == 1 && roamtree_end_of_keys().size == 1025);
   CHECK(count_of(a, end) == 1);
   expect(roamtree_delete_range(client, a, end, NULL), ROAMTREE_DONE, NULL);
   expect(roamtree_take(client, a, end, 1000, NULL), ROAMTREE_NO, NULL);

@@ -25,6 +25,8 @@ class Switchboard:
     def __init__(self):
         self.cuts = set()
         self.bytes_to = collections.Counter()
+        self.withheld = []
+        self._marker = None
         self._rates = {}
         self._busy_until = {}
         self._stalls = {}
@@ -65,6 +67,19 @@ class Switchboard:
         """Stops in the middle of each large piece that a machine receives, as after a loss."""
         self._stalls = {**self._stalls, machine: seconds}
 
+    def withhold(self, marker):
+        """A piece with these bytes breaks its sender's connection, and waits for `deliver`."""
+        self._marker = marker
+
+    def deliver(self):
+        async def send():
+            for writer, data in self.withheld:
+                writer.write(data)
+                writer.write_eof()
+
+        self._marker = None
+        self._run(send())
+
     def hang_up(self):
         """Closes every connection, so that what a cut is holding back is lost."""
         self._run(cancel(self._connections))
@@ -83,16 +98,21 @@ class Switchboard:
         caller = to_caller.get_extra_info("peername")[0]
         with contextlib.closing(to_caller), contextlib.suppress(OSError):
             from_server, to_server = await asyncio.open_connection(OUTSIDE, port)
-            await asyncio.gather(self._pump(from_caller, to_server, (caller, machine)),
-                                 self._pump(from_server, to_caller, (machine, caller)))
+            await asyncio.gather(self._pump(from_caller, to_server, to_caller, (caller, machine)),
+                                 self._pump(from_server, to_caller, to_server, (machine, caller)))
 
-    async def _pump(self, reader, writer, direction):
+    async def _pump(self, reader, writer, back, direction):
         with contextlib.closing(writer), contextlib.suppress(OSError):
             while True:
                 data = await reader.read(1 << 16)
                 while direction in self.cuts:
                     await asyncio.sleep(0.01)
                 if not data:
+                    return
+                if self._marker and self._marker in data:
+                    self.withheld.append((writer, data))
+                    back.close()
+                    await writer.wait_closed()
                     return
                 self.bytes_to[direction[1]] += len(data)
                 await self._wait_for_room(direction[1], len(data))

@@ -396,3 +396,29 @@ def test_an_argument_of_the_wrong_shape_raises(index, key):
         with pytest.raises(TypeError):
             list(index.scan(**options))
     assert index.get(key) is None
+
+
+@pytest.mark.parametrize("ttl", [16.1, 600.0004])
+def test_a_repeat_of_the_commands_write_has_the_same_time_to_live(cluster, index, key, ttl):
+    once = request_id()
+    cluster("insert", key, "ann", "--ttl", ttl, "--request-id", once)
+    index.insert(key, "ann", ttl=ttl, request_id=once)
+
+
+@pytest.mark.parametrize("spare", [0, 1])
+def test_asyncio_refuses_calls_until_there_are_descriptors(cluster, spare):
+    script = f"""if True:
+        import asyncio, contextlib, os, resource, roamtree
+        async def main():
+            index, files = roamtree.AsyncClient("{cluster.addresses}", timeout={TIMEOUT_S}), []
+            resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128))
+            with contextlib.suppress(OSError):
+                while True:
+                    files.append(open(os.devnull))
+            del files[:{spare}]
+            with contextlib.suppress(roamtree.Refused):
+                await index.get("absent")
+            files.clear()
+            assert await index.get("absent") is None
+        asyncio.run(main())"""
+    subprocess.run([sys.executable, "-c", script], env=WITH_PACKAGE, check=True, timeout=TIMEOUT_S)

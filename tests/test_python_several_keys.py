@@ -110,3 +110,13 @@ def test_arguments_of_the_wrong_shape_change_nothing(index, key):
                  lambda: index.delete_range(key), lambda: index.delete_range(prefix="")]:
         raised(roamtree.BadInput, call)
     assert list(index.scan(prefix=key)) == [(key.encode(), b"1", None)]
+
+
+def test_an_empty_bound_widens_no_removal(index, key):
+    index.put(key + "b", "sold")
+    for remove in (index.take, index.delete_range):
+        raised(roamtree.BadInput, remove, key + "a", "", prefix=key)
+        raised(roamtree.BadInput, remove, "", key + "c", prefix=key)
+        raised(roamtree.BadInput, remove, key + "a", key + "c", prefix="")
+    assert [row.value for row in index.take(key, roamtree.END_OF_KEYS)] == [b"sold"]
+    assert index.take(prefix=b"\xff" * 999) == []

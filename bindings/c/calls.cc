@@ -19,6 +19,10 @@ roamtree_client* roamtree_open(const roamtree_client_options* options, const cha
 
 void roamtree_close(roamtree_client* client) { delete client; }
 
+void roamtree_give_up(roamtree_client* client, roamtree_queue* queue, uint64_t tag) {
+  GivingUp::give_up(*client, {queue->own().get(), tag});
+}
+
 void roamtree_read_counters(roamtree_client* client, roamtree_counters* counters) {
   const ClientCounters totals = client->counters();
   const roamtree_counters known{.size = counters->size,

@@ -6,6 +6,7 @@
 #include <utility>
 #include <variant>
 
+#include "client/giving_up.h"
 #include "options.h"
 #include "queue.h"
 
@@ -36,7 +37,9 @@ void start(Converted<Options> options, roamtree_queue* queue, uint64_t tag, Begi
   if (const auto* problem = std::get_if<const char*>(&options)) {
     return done(Result{.outcome = Outcome::kBadInput, .message = *problem});
   }
+  GivingUp::set_label({done.queue.get(), tag});
   begin(std::get<0>(std::move(options)), std::move(done));
+  GivingUp::set_label({});
 }
 
 template <typename Function, typename... Arguments>

@@ -130,7 +130,10 @@ PyObject* open_client(PyObject* /*module*/, PyObject* arguments) {
   roamtree_client* client = roamtree_open(&options, &problem);
   if (client == nullptr) return PyUnicode_FromString(problem);
   return PyCapsule_New(client, kClient, [](PyObject* capsule) {
-    roamtree_close(static_cast<roamtree_client*>(PyCapsule_GetPointer(capsule, kClient)));
+    auto* closing = static_cast<roamtree_client*>(PyCapsule_GetPointer(capsule, kClient));
+    PyThreadState* thread = PyEval_SaveThread();
+    roamtree_close(closing);
+    PyEval_RestoreThread(thread);
   });
 }
 
@@ -179,6 +182,19 @@ PyObject* take(PyObject* /*module*/, PyObject* arguments) {
   PyObject* results = tuple_of(batch, from_result);
   for (roamtree_result* result : batch) roamtree_result_free(result);
   return results;
+}
+
+PyObject* give_up(PyObject* /*module*/, PyObject* arguments) {
+  PyObject* handle = nullptr;
+  roamtree_queue* queue = nullptr;
+  uint64_t tag = 0;
+  if (!PyArg_ParseTuple(arguments, "OO&K", &handle, to_queue, &queue, &tag)) return nullptr;
+  // A client that is closed has given up all its calls.
+  if (handle == Py_None) return Py_NewRef(Py_None);
+  roamtree_client* client = nullptr;
+  if (!to_client(handle, &client)) return nullptr;
+  roamtree_give_up(client, queue, tag);
+  return Py_NewRef(Py_None);
 }
 
 // Every operation takes a client, a queue, a tag, and a tuple of its own arguments.
@@ -431,6 +447,7 @@ PyMethodDef functions[] = {
     {"new_queue", new_queue, METH_NOARGS},
     {"fileno", fileno_of, METH_O},
     {"take", take, METH_VARARGS},
+    {"give_up", give_up, METH_VARARGS},
     {"get", operation<start_lookup<roamtree_get_async>>, METH_VARARGS},
     {"explain_get", operation<start_lookup<roamtree_explain_get_async>>, METH_VARARGS},
     {"insert", operation<start_write<roamtree_insert_async>>, METH_VARARGS},

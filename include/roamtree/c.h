@@ -161,7 +161,8 @@ typedef struct roamtree_client_options {
 roamtree_client* roamtree_open(const roamtree_client_options* options, const char** problem);
 
 /* Ends the asynchronous calls in flight as if their deadlines had come; their results are in their
- * queues when it returns. No other thread may be inside a function with this client. */
+ * queues when it returns. It waits up to two seconds to cancel the writes that have ended in
+ * UNKNOWN. No other thread may be inside a function with this client. */
 void roamtree_close(roamtree_client* client);
 
 /* Totals since the client was opened, or first used in this process. Fields may be added. */
@@ -291,6 +292,11 @@ void roamtree_explain_get_async(roamtree_client* client, roamtree_bytes key,
                                 const roamtree_call_options* options, roamtree_queue* queue,
                                 uint64_t tag);
 
+/* Ends the client's calls with this queue and tag as if their deadlines had come, and returns at
+ * once. Each still puts its result in the queue. A write that is given up takes effect before this
+ * client's later calls on its keys, or never. A call that has ended already is left alone. */
+void roamtree_give_up(roamtree_client* client, roamtree_queue* queue, uint64_t tag);
+
 /* Steps, which happen at one instant. See docs/several-keys.md.
  *
  * The calls from here on take from roamtree_write_options the timeout, the request ID and
@@ -397,7 +403,21 @@ void roamtree_claim_async(roamtree_client* client, const roamtree_span* spans, s
                           const roamtree_claim_options* options, roamtree_queue* queue,
                           uint64_t tag);
 
-/* Ranges: the keys in [from, to). An empty bound is open. */
+/* Ranges: the keys in [from, to). An empty bound is open to the calls that only read, and bad input
+ * to those that remove rows. These two say "from the very start" and "to the very end". */
+
+static inline roamtree_bytes roamtree_first_key(void) {
+  const roamtree_bytes zero_byte = {"", 1};
+  return zero_byte;
+}
+
+/* 1,025 bytes of 0xff, which is one more than the greatest key has. */
+static inline roamtree_bytes roamtree_end_of_keys(void) {
+#define ROAMTREE_X4(text) text text text text
+  return roamtree_text(
+      ROAMTREE_X4(ROAMTREE_X4(ROAMTREE_X4(ROAMTREE_X4(ROAMTREE_X4("\xff"))))) "\xff");
+#undef ROAMTREE_X4
+}
 
 /* Removes and returns the first rows, at most `limit`, which is from 1 to 1,000. No row goes to two
  * callers. The outcome is NO if there was none. */

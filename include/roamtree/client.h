@@ -125,8 +125,8 @@ struct WriteOptions {
   // is off because the value must be sent back, and kept for retries, in the room that
   // journal/retry-bounds.md tells of. Turn it on if you need the old value.
   bool return_previous = false;
-  // If set, the library's thread calls it before each attempt, so it must be quick. Once it returns
-  // true, the write ends as if its deadline had come.
+  // If set, the library's thread calls it before each attempt, and before it begins later calls, so
+  // it must be quick. Once it returns true, the write ends as if its deadline had come.
   std::function<bool()> should_give_up;
 };
 
@@ -192,6 +192,14 @@ inline constexpr uint32_t kMaxClaimKeys = 256;
 inline constexpr uint32_t kMaxTakeRows = 1000;
 inline constexpr uint64_t kMaxPreparedRows = 1'000'000;
 inline constexpr std::chrono::milliseconds kMaxPreparedTime = std::chrono::hours(24);
+
+// Bounds for a range that is meant to begin at the very start, or to go on to the very end: the
+// least key, and a bound that is a byte longer than the greatest.
+inline std::string first_key() { return {'\0'}; }
+inline std::string end_of_keys() {
+  std::string bound(1025, '\xff');
+  return bound;
+}
 
 // In these three, `request_id`, `timeout` and `make_request_id` are as in WriteOptions. The ID
 // covers the whole operation, and belongs to the first span's first key, or to `from`.
@@ -299,7 +307,8 @@ class Client {
 
   // Connects in the background. If the cluster cannot be reached, calls are refused.
   explicit Client(ClientOptions options);
-  // Ends the calls in flight as if their deadlines had come.
+  // Ends the calls in flight as if their deadlines had come. If writes have ended in kUnknown, it
+  // then waits up to two seconds for their cancellations (docs/retries.md).
   ~Client();
   Client(Client&&) noexcept;
   Client& operator=(Client&&) noexcept;
@@ -327,7 +336,8 @@ class Client {
   // Rivals do not fail each other: each gets the next run.
   Result claim(std::vector<Span> spans, uint32_t count, std::string value,
                ClaimOptions options = {});
-  // These three work on the keys in [from, to). An empty bound is open.
+  // These three work on the keys in [from, to). To count, an empty bound is open. To the two that
+  // remove rows it is kBadInput; use first_key() or end_of_keys() where that is meant.
   //
   // Removes and returns the first rows, as from the head of a queue. No row goes to two callers. It
   // may return fewer than there are, and at most 1 MiB. kNo if there was none.
@@ -383,6 +393,7 @@ class Client {
 
  private:
   class Impl;
+  friend struct GivingUp;
   friend struct RequestDates;
 
   std::unique_ptr<Impl> impl_;

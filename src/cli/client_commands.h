@@ -7,6 +7,7 @@
 #include <string>
 
 #include "cli/flags.h"
+#include "cli/interruptible_client.h"
 
 namespace roamtree::cli {
 
@@ -16,7 +17,7 @@ CLI::App& add_client_command(CLI::App& parent, ClusterFlags& cluster, const char
                              const char* help, std::shared_ptr<Request> request,
                              void (*action)(Client&, const Request&)) {
   return cluster.add_command(parent, name, help, [&cluster, request, action] {
-    Client client(cluster.client_options());
+    InterruptibleClient client(cluster.client_options());
     action(client, *request);
   });
 }

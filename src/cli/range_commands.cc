@@ -23,7 +23,7 @@ struct RangeRequest {
   std::string upper() const { return bytes_of(to, escaped); }
 };
 
-// To the library an empty bound is open, but here it is most likely a variable that was not set.
+// The library would refuse it too, but it cannot name the flag, and `explain` does not call it.
 void require_both_bounds(const RangeRequest& request) {
   if (!request.from.empty() && !request.to.empty()) return;
   throw bad_input("{} is empty; give a key, since this command removes what lies in the range.",

@@ -49,6 +49,7 @@ class AbandonedWrites {
   bool holds_up(pb::Continuation& attempt, const Call& call) {
     return !writes_.empty() && !call.seeks_record() && meets(attempt);
   }
+  bool empty() const { return writes_.empty(); }
   bool is_following_any() const { return followed_ > 0; }
   // If so, the attempt must wait, since each write that goes there may add another to remember.
   bool are_too_many_for(const pb::Continuation& attempt, GroupId group) const;

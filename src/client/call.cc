@@ -102,6 +102,7 @@ class WriteCall final : public ValueCall {
   bool should_give_up() const override {
     return options_.should_give_up && options_.should_give_up();
   }
+  bool may_be_given_up() const override { return options_.should_give_up != nullptr; }
   void switch_to_request_id() override { options_.make_request_id = true; }
 
  private:

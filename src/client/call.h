@@ -63,6 +63,8 @@ class Call {
   virtual bool seeks_record() const { return false; }
   // True if the caller no longer wants any attempt to be made.
   virtual bool should_give_up() const { return false; }
+  // True for a write whose `should_give_up` may come to be true.
+  virtual bool may_be_given_up() const { return false; }
   // True if the call should wait out an overload rather than be refused.
   virtual bool is_bulk() const { return false; }
   // True if the call's timeout counts from its last progress.

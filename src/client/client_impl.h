@@ -20,8 +20,13 @@ class Client::Impl {
 
   explicit Impl(Setup setup) : setup_(std::move(setup)) { runner(); }
   ~Impl() {
-    if (Runner* runner = runner_; runner != nullptr && !runner->is_inherited())
-      Runner::close(runner);
+    if (Runner* runner = started_runner()) Runner::close(runner);
+  }
+
+  // Returns null if this process has none yet.
+  Runner* started_runner() const {
+    Runner* runner = runner_;
+    return runner != nullptr && !runner->is_inherited() ? runner : nullptr;
   }
 
   // Returns null if there can be none now.

@@ -140,7 +140,8 @@ void Engine::repeat_calls_at_silent_leaders(Instant now) {
   const auto successors = std::exchange(successors_, {});
   for (const uint64_t serial : pending_calls_.serials()) {
     PendingCall* pending = pending_calls_.find(serial);
-    if (pending == nullptr || is_too_late(*pending, now)) continue;
+    // A call with no name has yet to be checked and launched.
+    if (pending == nullptr || !pending->is_named() || is_too_late(*pending, now)) continue;
     const auto successor = successors.find(awaited_group_of(*pending));
     if (successor == successors.end()) continue;
     if (pending->sent_to && pending->sent_to->home == successor->second) continue;

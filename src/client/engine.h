@@ -148,7 +148,7 @@ class Engine final : public Process, private walk::Caller {
   void explain_get(std::string key, ReadOptions options, std::function<void(Explanation)> done);
   void ping(Timeout timeout, Callback done);
   void watch(const WatchOptions& options, Watches::Callback done) {
-    watches_.add(options, std::move(done));
+    watches_.add(options, std::move(done), std::exchange(next_label_, {}));
   }
   // Has a home check the tree's invariants over a stretch that begins at `from`.
   void inspect(std::string from, ReadOptions options,
@@ -176,6 +176,12 @@ class Engine final : public Process, private walk::Caller {
 
   // Ends every call as if its deadline had come.
   void abandon_calls();
+  // From now on only cancellations are sent.
+  void begin_closing() { is_closing_ = true; }
+  bool has_abandoned_writes() const { return !abandoned_writes_.empty(); }
+  // These two are described in giving_up.h.
+  void label_next_call(GivingUp::Label label) { next_label_ = label; }
+  void give_up_labelled(GivingUp::Label label);
   PeerId id() const { return transport_.self(); }
   Era era() const { return transport_.era(); }
   size_t calls_in_flight() const {
@@ -245,6 +251,8 @@ class Engine final : public Process, private walk::Caller {
   bool extend_if_in_transit(PendingCall& pending);
   void blame(const PendingCall::Destination& to, bool has_failed_before);
   void doubt_hints(const PendingCall& pending);
+  void give_up_unwanted();
+  void stop_waiting(PendingCall& pending);
   void give_up(PendingCall& pending);
   void abandon_write(PendingCall& pending);
   void finish_below_level(PendingCall& pending, FeatureLevel level);
@@ -291,6 +299,14 @@ class Engine final : public Process, private walk::Caller {
   RecentOutages outages_;
   // Those that have replaced a silent leader since the last turn.
   absl::flat_hash_map<GroupId, PeerId> successors_;
+
+  GivingUp::Label next_label_;
+  // Each label that has just been given up, with the first serial number that this spares. One pass
+  // over the calls serves them all, so a call that is not given up costs no index.
+  absl::flat_hash_map<GivingUp::Label, uint64_t> given_up_;
+  // The writes that have a `should_give_up`. Some may have ended.
+  std::vector<uint64_t> polled_;
+  bool is_closing_ = false;
 
   // Calls whose present request has had no attempt yet.
   std::vector<uint64_t> starting_;

@@ -47,6 +47,8 @@ void Engine::start(std::unique_ptr<Call> call, Timeout timeout) {
   pending.timeout = std::min<Duration>(timeout.value_or(settings_.options.timeout), 24h * 365);
   pending.started_at = clock_.now();
   pending.deadline = pending.started_at + pending.timeout;
+  pending.label = std::exchange(next_label_, {});
+  if (pending.call->may_be_given_up()) polled_.push_back(pending.serial);
   starting_.push_back(pending.serial);
 }
 
@@ -54,6 +56,7 @@ void Engine::launch_waiting() {
   if (!starting_.empty()) draw_names();
   launching_.clear();
   launching_.swap(starting_);
+  give_up_unwanted();
   for (size_t index = 0; index < launching_.size(); index++) {
     if (index % kLaunchesPerReading == 0) clock_.begin_batch();
     PendingCall* pending = pending_calls_.find(launching_[index]);
@@ -128,6 +131,9 @@ void Engine::attempt(PendingCall& pending) {
   pending.call->describe(continuation_);
   const walk::Traits traits = walk::traits_of(continuation_);
   pending.kind = traits.heading;
+  // A cancellation has the request ID and the nonce of another call.
+  const bool is_cancellation = continuation_.write().nonce() != 0;
+  if (is_closing_ && !is_cancellation) return give_up(pending);
   if (directory_.get().feature_level() < raw(traits.level) && pending.write.in_doubt.empty()) {
     return finish_below_level(pending, traits.level);
   }
@@ -136,8 +142,7 @@ void Engine::attempt(PendingCall& pending) {
                   "These credentials are read-only; use some with the role read-write.");
   }
   if (abandoned_writes_.holds_up(continuation_, *pending.call)) return back_off(pending);
-  // A cancellation has the request ID and the nonce of another call.
-  const bool is_new_write = traits.changes_state && continuation_.write().nonce() == 0;
+  const bool is_new_write = traits.changes_state && !is_cancellation;
   if (is_new_write) continuation_.mutable_write()->set_nonce(pending.nonce);
   if (fence_ != 0 && is_new_write) continuation_.mutable_write()->set_fence(fence_);
   // The fault may lie with any home on the way. Going to each in turn shows the client which.

@@ -11,6 +11,38 @@ constexpr Duration kLongestBusySilence = 1s;
 
 }  // namespace
 
+void Engine::give_up_labelled(GivingUp::Label label) {
+  given_up_[label] = pending_calls_.next_serial();
+  watches_.give_up(label);
+}
+
+// This comes before each batch of calls is launched, so those find the writes abandoned.
+void Engine::give_up_unwanted() {
+  if (!given_up_.empty()) {
+    const auto labels = std::exchange(given_up_, {});
+    for (const uint64_t serial : pending_calls_.serials()) {
+      PendingCall& pending = *pending_calls_.find(serial);
+      const auto label = labels.find(pending.label);
+      if (label != labels.end() && serial < label->second) stop_waiting(pending);
+    }
+  }
+  if (launching_.empty()) return;
+  std::vector<uint64_t> unwanted;
+  std::erase_if(polled_, [&](uint64_t serial) {
+    const PendingCall* pending = pending_calls_.find(serial);
+    if (pending != nullptr && pending->call->should_give_up()) unwanted.push_back(serial);
+    return pending == nullptr;
+  });
+  for (const uint64_t serial : unwanted) stop_waiting(*pending_calls_.find(serial));
+}
+
+// However soon its callers give up, the client must come to learn of a bad server or route.
+void Engine::stop_waiting(PendingCall& pending) {
+  if (pending.is_named()) doubt_hints(pending);
+  orphan_attempt(pending, /*has_failed=*/true);
+  give_up(pending);
+}
+
 void Engine::give_up(PendingCall& pending) {
   if (!pending.write.in_doubt.empty()) {
     return fail(pending, Outcome::kUnknown,

@@ -44,6 +44,15 @@ class EngineTest : public ::testing::Test {
     receive(LinkId{1}, packet);
   }
 
+  void tell_of_new_top_leader(const std::string& address) {
+    pb::Packet packet;
+    auto& successor = *packet.add_control()->mutable_topology_notice()->add_successors();
+    successor.set_server(raw(server_id(address)));
+    successor.set_term(9);
+    successor.set_replaces_silent_leader(true);
+    receive(LinkId{1}, packet);
+  }
+
   Engine::Callback keep() {
     result.reset();
     return [this](Result finished) {
@@ -140,6 +149,38 @@ TEST_F(EngineTest, OneUnansweredAttemptMakesAWriteUnknownButNotARead) {
   engine.get("k", {}, keep());
   next_attempt();
   EXPECT_EQ(outcome(), Outcome::kRefused);
+}
+
+TEST_F(EngineTest, GivingUpALabelSparesALaterCallWithIt) {
+  const GivingUp::Label label{this, 7};
+  std::optional<Outcome> later;
+  engine.label_next_call(label);
+  engine.put("k", "v", {}, keep());
+  next_attempt();
+  engine.give_up_labelled(label);
+  engine.label_next_call(label);
+  engine.get("other", {}, [&](const Result& ended) { later = ended.outcome; });
+  engine.turn();
+  answer(network.take().at(0), pb::Reply::NO);
+  EXPECT_EQ(result.value().outcome, Outcome::kUnknown);
+  EXPECT_EQ(later, Outcome::kNo);
+}
+
+TEST_F(EngineTest, AWriteThatShouldBeGivenUpEndsBeforeTheNextCallBegins) {
+  bool has_left = false;
+  engine.put("k", "v", {.should_give_up = [&] { return has_left; }}, keep());
+  next_attempt();
+  has_left = true;
+  engine.get("k", {}, [](const Result& /*ended*/) {});
+  engine.turn();
+  EXPECT_EQ(result.value().outcome, Outcome::kUnknown);
+}
+
+TEST_F(EngineTest, ANewLeaderOfTheTopGetsNoCallThatHasYetToBeLaunched) {
+  tell_of_new_top_leader("b:1");
+  engine.put("k", "v", {}, keep());
+  engine.turn();
+  EXPECT_THAT(network.take(), SizeIs(1));
 }
 
 TEST_F(EngineTest, AHomeThatWasDeposedWithAWriteInItsLogMakesItUnknown) {

@@ -18,11 +18,7 @@ bool Engine::may_be_in_transit(PeerId server, Instant sent_at) {
 }
 
 void Engine::timer_fired(PendingCall& pending) {
-  if (clock_.now() >= pending.deadline) {
-    doubt_hints(pending);
-    orphan_attempt(pending, /*has_failed=*/true);
-    return give_up(pending);
-  }
+  if (clock_.now() >= pending.deadline) return stop_waiting(pending);
   if (!pending.backing_off) {
     if (extend_if_in_transit(pending)) return;
     RT_REACHED("client: an attempt went unanswered");

@@ -14,6 +14,7 @@
 #include "base/clock.h"
 #include "base/network.h"
 #include "client/call.h"
+#include "client/giving_up.h"
 #include "client/request_id.h"
 #include "net/transport.h"
 #include "roamtree/client.h"
@@ -54,6 +55,7 @@ struct PendingCall {
 
   std::unique_ptr<Call> call;
   uint64_t serial = 0;
+  GivingUp::Label label;
   uint64_t salt = 0;
   Instant started_at;
   Duration timeout{};
@@ -149,6 +151,8 @@ class PendingCalls {
   // Oldest first.
   std::vector<uint64_t> serials() const;
   size_t size() const { return size_; }
+  // Every call so far has a lower number.
+  uint64_t next_serial() const { return next_serial_; }
 
   void set_timer(PendingCall& pending, Instant at);
   // Returns a call whose timer has run out, or null. The call stays due until its timer is set

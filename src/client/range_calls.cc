@@ -13,16 +13,26 @@
 namespace roamtree::client {
 namespace {
 
+// An empty bound is most likely a variable that was not set, so it never widens a removal.
+std::string removal_error(std::string_view from, std::string_view to) {
+  if (!from.empty() && !to.empty()) return range_error(from, to);
+  return fmt::format("The range's {} is empty; give a key, since this call removes rows.",
+                     from.empty() ? "start" : "end");
+}
+
+// A call that removes rows of a range.
 class RangeCall : public TravelCall {
  public:
-  std::string input_error() const override { return range_error(from_, travel_.bound()); }
+  std::string input_error() const override { return input_error_; }
   bool is_empty() const override { return walk::key_at(travel_, place()).empty(); }
 
  protected:
   RangeCall(pb::Write::Kind kind, std::string from, std::string to, uint32_t limit,
             const auto& options, Client::Callback done)
-      : TravelCall(kind, options, std::move(done)), from_(std::move(from)) {
-    travel_.set_bound(std::move(to));
+      : TravelCall(kind, options, std::move(done)),
+        from_(std::move(from)),
+        input_error_(removal_error(from_, to)) {
+    if (to != end_of_keys()) travel_.set_bound(std::move(to));
     travel_.set_count(limit);
     travel_.mutable_place()->set_key(walk::first_key_from(from_));
     const std::string whole = serialize(travel_);
@@ -36,6 +46,7 @@ class RangeCall : public TravelCall {
 
  private:
   const std::string from_;
+  const std::string input_error_;
 };
 
 class TakeCall final : public RangeCall {

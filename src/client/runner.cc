@@ -8,6 +8,10 @@
 namespace roamtree::client {
 namespace {
 
+// Enough to find a new home after the loss of a server. A program must be able to end while the
+// cluster is down, so it does not wait for ever.
+constexpr Duration kLongestWaitForCancellations = 2s;
+
 bool is_lack_of_descriptors(const std::string& problem) {
   const auto names = [&](int error) {
     return problem.find(std::generic_category().message(error)) != std::string::npos;
@@ -52,6 +56,7 @@ uint64_t draw_entropy() {
 
 Setup::Setup(ClientOptions options) : engine{.options = std::move(options)} {
   engine.entropy = draw_entropy;
+  loop.links.resets_at_close = true;
   load_credentials();
 }
 
@@ -90,7 +95,8 @@ const char* Runner::start() {
   try {
     thread_ = std::thread([this] {
       run_until(kNever);
-      abandon_all_calls();
+      shut_down();
+      if (const auto last = last_.load()) last();
       if (uses_tls_) net::release_tls_of_thread();
     });
   } catch (const std::system_error&) {
@@ -106,10 +112,19 @@ void Runner::close(Runner* runner) {
     runner->loop_.stop();
     runner->thread_.join();
   } else {
-    runner->abandon_all_calls();
+    runner->shut_down();
   }
   const net::Busy busy;
   delete runner;
+}
+
+void Runner::give_up(GivingUp::Label label) {
+  loop_.post([this, label] { engine_.give_up_labelled(label); });
+}
+
+void Runner::stop_then(void (*last)()) {
+  last_ = last;
+  loop_.stop();
 }
 
 void Runner::run_for_caller(std::chrono::steady_clock::time_point deadline, Until until) {
@@ -161,6 +176,15 @@ void Runner::abandon_all_calls() {
   running_on_ = std::this_thread::get_id();
   is_closing_ = true;
   while (loop_.run_posted() > 0 || engine_.calls_in_flight() > 0) engine_.abandon_calls();
+}
+
+void Runner::shut_down() {
+  abandon_all_calls();
+  engine_.begin_closing();
+  const Instant deadline = loop_.clock().now() + kLongestWaitForCancellations;
+  while (engine_.has_abandoned_writes() && loop_.clock().now() < deadline) {
+    run_until(loop_.clock().now() + 1ms);
+  }
 }
 
 }  // namespace roamtree::client

@@ -44,8 +44,12 @@ class Runner {
   // Returns null, or else a sentence on what the process is short of.
   const char* start();
 
-  // Ends all calls, and destroys a runner that has started.
+  // Ends all calls, waits a little for the cancellations of abandoned writes, and destroys a runner
+  // that has started.
   static void close(Runner* runner);
+  // These two are as in GivingUp, and need a runner with its own thread.
+  void give_up(GivingUp::Label label);
+  void stop_then(void (*last)());
 
   bool is_inherited() const { return forks_ != net::count_forks(); }
   // A child may call this, since the fork came between turns or in a callback.
@@ -55,10 +59,11 @@ class Runner {
   template <typename Answer, typename Method, typename... Arguments>
   void post(std::function<void(Answer)> done, Method method, Arguments... arguments) {
     if (own_thread_ && !is_in_callback()) {
-      return loop_.post(
-          [this, method, ... arguments = std::move(arguments), done = std::move(done)]() mutable {
-            std::invoke(method, engine_, std::move(arguments)..., std::move(done));
-          });
+      return loop_.post([this, method, label = GivingUp::label(),
+                         ... arguments = std::move(arguments), done = std::move(done)]() mutable {
+        engine_.label_next_call(label);
+        std::invoke(method, engine_, std::move(arguments)..., std::move(done));
+      });
     }
     if constexpr (!std::is_same_v<Answer, ClientCounters>) {
       if (is_closing_) done = as_closed(std::move(done));
@@ -114,6 +119,7 @@ class Runner {
 
   // Callbacks may start further calls, which must get their answers too.
   void abandon_all_calls();
+  void shut_down();
 
   const uint64_t forks_ = net::count_forks();
   const bool own_thread_;
@@ -126,6 +132,7 @@ class Runner {
   std::exception_ptr thrown_;
   bool stops_at_throw_ = false;
   std::atomic<std::thread::id> running_on_;
+  std::atomic<void (*)()> last_ = nullptr;
   std::thread thread_;
 };
 

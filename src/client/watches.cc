@@ -18,12 +18,13 @@ constexpr Duration kLongestWait = 24h;
 Watches::Watches(Engine& engine) : engine_(engine) {}
 Watches::~Watches() = default;
 
-void Watches::add(const WatchOptions& options, Callback done) {
+void Watches::add(const WatchOptions& options, Callback done, GivingUp::Label label) {
   Waiting& call = waiting_.emplace_back();
   call.token = options.resume;
   call.whole_instants = options.whole_instants;
   call.until = engine_.timers().now() + std::clamp<Duration>(options.wait, 0s, kLongestWait);
   call.done = std::move(done);
+  call.label = label;
   next_due_ = Instant{};
   find_watch(options, call);
 }
@@ -58,6 +59,15 @@ void Watches::abandon() {
     finish(std::move(call),
            {{.outcome = Outcome::kRefused, .message = "The client has been closed."}});
   }
+}
+
+void Watches::give_up(GivingUp::Label label) {
+  waiting_.remove_if([&](Waiting& call) {
+    if (call.label != label) return false;
+    finish(std::move(call), {{.outcome = Outcome::kRefused, .message = "The call was given up."}});
+    next_due_ = Instant{};
+    return true;
+  });
 }
 
 void Watches::turn(Instant now) {

@@ -15,6 +15,7 @@
 #include <utility>
 
 #include "base/clock.h"
+#include "client/giving_up.h"
 #include "roamtree/client.h"
 
 namespace roamtree::client {
@@ -29,10 +30,12 @@ class Watches {
   explicit Watches(Engine& engine);
   ~Watches();
 
-  void add(const WatchOptions& options, Callback done);
+  void add(const WatchOptions& options, Callback done, GivingUp::Label label);
   size_t calls() const { return waiting_.size(); }
   // Refuses every call.
   void abandon();
+  // Refuses those with this label.
+  void give_up(GivingUp::Label label);
 
   Instant next_due() const { return next_due_; }
   void turn(Instant now);
@@ -46,6 +49,7 @@ class Watches {
     bool whole_instants = false;
     Instant until;
     Callback done;
+    GivingUp::Label label;
   };
   struct Kept {
     std::unique_ptr<Watch> watch;

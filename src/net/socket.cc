@@ -117,6 +117,11 @@ Descriptor accept_from(const Descriptor& listener, Endpoint& from, Duration sile
   return connection;
 }
 
+void reset_at_close(const Descriptor& socket) {
+  const linger not_at_all{.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &not_at_all, sizeof not_at_all);
+}
+
 std::optional<size_t> send_some(int socket, std::string_view bytes) {
   const ssize_t sent = send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (sent >= 0) return sent;

@@ -54,6 +54,9 @@ Address local_address(const Descriptor& socket);
 Descriptor begin_connect(const Endpoint& to, Duration silence);
 Descriptor accept_from(const Descriptor& listener, Endpoint& from, Duration silence);
 
+// Closing the socket will drop what it has yet to deliver, and reset the connection.
+void reset_at_close(const Descriptor& socket);
+
 // If many bytes that were written have yet to be acknowledged, how long ago the other side last
 // acknowledged some. Otherwise, or if it has stopped taking them, Duration::max().
 Duration time_since_upload_moved(const Descriptor& socket);

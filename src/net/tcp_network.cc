@@ -149,6 +149,7 @@ void TcpNetwork::note(std::span<const epoll_event> events) {
     } else if (Slot* slot = find(link)) {
       const bool ended = (event.events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
       if (ended) slot->link.note_hang_up();
+      slot->was_reset |= (event.events & EPOLLERR) != 0;
       if (ended || (event.events & EPOLLIN) != 0) mark_readable(link, *slot);
       if ((event.events & EPOLLOUT) != 0 && slot->link.backlog() > 0) mark_writable(link, *slot);
     }
@@ -296,6 +297,7 @@ void TcpNetwork::note_worker_steps() {
 
 void TcpNetwork::connect(LinkId link, const std::optional<Endpoint>& endpoint) {
   Descriptor socket = endpoint ? begin_connect(*endpoint, settings_.silence_timeout) : Descriptor();
+  if (socket && settings_.resets_at_close) reset_at_close(socket);
   if (endpoint && !socket && (errno == EMFILE || errno == ENFILE)) {
     last_refusal_ = "This process has no file descriptor left to connect with; raise ulimit -n.";
   }
@@ -397,6 +399,11 @@ size_t TcpNetwork::read(LinkId link, Process& process, Instant until) {
   if (slot == nullptr) return 0;
   slot->readable = false;
   const bool was_connected = slot->link.is_connected();
+  // The client has left, and whoever ran it may have made other calls since (client/giving_up.h).
+  if (slot->was_reset && was_connected && slot->is_from_client()) {
+    failed_.push_back(link);
+    return 0;
+  }
   const bool was_established = is_established(slot->link);
   const bool more = slot->share.is_in_handshake() && settings_.tls ? read_handshake(*slot)
                                                                    : slot->link.read(read_buffer_);

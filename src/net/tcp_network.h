@@ -53,6 +53,9 @@ struct LinkSettings {
   Duration client_time_per_turn = 50ms;
   // Whether links that are dialled leave descriptors for files, as those accepted always do.
   bool spares_descriptors = false;
+  // Whether a link that was dialled is reset when it closes, also by the death of the process.
+  // Otherwise the kernel would go on sending the writes of a client that has left.
+  bool resets_at_close = false;
   // If this is set, a second thread writes the packets while the loop would otherwise be busy for
   // this share of its time (net/sender.h).
   std::optional<double> sender_above;
@@ -115,6 +118,7 @@ class TcpNetwork final : public Network {
     Link link;
     // Whether it is listed in readable_, and in writable_.
     bool readable = false;
+    bool was_reset = false;
     bool writable = false;
     // The process dialled it or has received from it, and so must be told when it closes.
     bool known = false;

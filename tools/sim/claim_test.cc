@@ -63,7 +63,7 @@ TEST_P(ClaimStory, SoldOutIsKeptForARetry) {
   fill(row_a);
   const ClaimOptions once{.request_id = cluster.new_request_id()};
   ASSERT_EQ(claim(alice, {rows[0], rows[0]}, 1, once).outcome, Outcome::kNo);
-  ASSERT_TRUE(erase(bob, {}).ok());
+  ASSERT_TRUE(erase(bob, {first_key(), end_of_keys()}).ok());
   EXPECT_EQ(claim(alice, {rows[0], rows[0]}, 1, once).outcome, Outcome::kNo);
 }
 
@@ -184,7 +184,7 @@ TEST_P(ClaimStory, ARunThatStraddlesGroupsIsClaimedOnceAndItsHoldsEndTogether) {
   EXPECT_GT(held.ttl, 59s);
   for (const std::string& key : row_a) EXPECT_EQ(bob.get(key).expires_at, held.expires_at);
 
-  ASSERT_TRUE(erase(bob, {}).ok());
+  ASSERT_TRUE(erase(bob, {first_key(), end_of_keys()}).ok());
   ASSERT_EQ(cluster.move({"a3", "a4"}, cluster.owner_of("a")), "");
   EXPECT_EQ(keys_in(claim(alice, rows, 4, once)), row_a);
   EXPECT_EQ(count(), 0U);
@@ -193,7 +193,7 @@ TEST_P(ClaimStory, ARunThatStraddlesGroupsIsClaimedOnceAndItsHoldsEndTogether) {
 TEST_P(ClaimStory, ACutChangesNoAnswer) {
   constexpr uint32_t kSeats = 7;
   const auto answer = [&](const std::string& row, uint32_t taken, uint32_t wanted, bool no_single) {
-    EXPECT_TRUE(erase(bob, {}).ok());
+    EXPECT_TRUE(erase(bob, {first_key(), end_of_keys()}).ok());
     for (uint32_t seat = 0; seat < kSeats; seat++) {
       if ((taken >> seat & 1) != 0) bob.put(row + std::to_string(seat), "");
     }

@@ -35,6 +35,10 @@ std::vector<Span> spans_of(const Call& call) {
   return spans;
 }
 
+// In a history, an empty bound is open.
+std::string start_of(const auto& range) { return range.from.empty() ? first_key() : range.from; }
+std::string end_of(const auto& range) { return range.to.empty() ? end_of_keys() : range.to; }
+
 }  // namespace
 
 void submit_joint_call(client::Engine& engine, const Call& call, Timeout timeout,
@@ -65,15 +69,15 @@ void submit_joint_call(client::Engine& engine, const Call& call, Timeout timeout
                           std::move(done));
     case Kind::kTake:
       return engine.take(
-          range.from, range.to,
+          start_of(range), end_of(range),
           {.limit = static_cast<uint32_t>(range.limit), .request_id = id, .timeout = timeout},
           std::move(done));
     case Kind::kCount:
       return engine.count(range.from, range.to, {timeout}, std::move(done));
     default:
       RT_CHECK(call.kind == Kind::kDeleteRange);
-      return engine.erase_range(range.from, range.to, {.request_id = id, .timeout = timeout},
-                                std::move(done));
+      return engine.erase_range(start_of(range), end_of(range),
+                                {.request_id = id, .timeout = timeout}, std::move(done));
   }
 }
 

@@ -10,6 +10,18 @@ INSTANTIATE_TEST_SUITE_P(, RangeStory,
                          testing::Values(Policy::kAdaptive, Policy::kFetch, Policy::kShip),
                          [](const auto& tested) { return std::string(name_of(tested.param)); });
 
+TEST_P(RangeStory, ARemovalGoesToEitherEndOnlyIfToldSo) {
+  const Keys keys{first_key(), "a1", "b1", std::string(kMaxKeyBytes, '\xff')};
+  fill(keys);
+  for (const KeyRange& range : {KeyRange{"b", ""}, KeyRange{"", "b"}, KeyRange{}}) {
+    EXPECT_EQ(take(alice, range).outcome, Outcome::kBadInput);
+    EXPECT_EQ(erase(alice, range).outcome, Outcome::kBadInput);
+  }
+  EXPECT_EQ(all_keys(), keys);
+  EXPECT_TRUE(erase(alice, {first_key(), end_of_keys()}).ok());
+  EXPECT_EQ(count(), 0);
+}
+
 TEST_P(RangeStory, ACountCoversEveryGroupAndStopsAtItsBounds) {
   for (const char* prefix : {"a", "b", "c", "d"}) fill(numbered(prefix, 500));
   EXPECT_EQ(count(), 2000U);
@@ -44,9 +56,9 @@ TEST_P(RangeStory, TakersShareOutAQueueInOrder) {
     for (const std::string& key : keys_in(end_of(*result))) taken.insert(key);
   }
   EXPECT_EQ(Keys(taken.begin(), taken.end()), queue);
-  EXPECT_EQ(take(alice, {}).outcome, Outcome::kNo);
+  EXPECT_EQ(take(alice, {first_key(), end_of_keys()}).outcome, Outcome::kNo);
   EXPECT_EQ(take(alice, {"b", "a"}).outcome, Outcome::kNo);
-  EXPECT_EQ(take(alice, {}, {.limit = 1001}).outcome, Outcome::kBadInput);
+  EXPECT_EQ(take(alice, {first_key(), end_of_keys()}, {.limit = 1001}).outcome, Outcome::kBadInput);
 }
 
 TEST_P(RangeStory, ARetriedTakeGetsTheSameRowsThoughOthersHaveComeBeforeThem) {
@@ -69,7 +81,7 @@ TEST_P(RangeStory, ADeleteRangeRemovesItsRangeAndKeepsRetryRecords) {
   ASSERT_TRUE(erase(bob, {"a0001", "c1999"}).ok());
   EXPECT_TRUE(alice.insert("b-seat", "alice", once).ok());
   EXPECT_EQ(all_keys(), (Keys{"a0000", "c1999"}));
-  EXPECT_TRUE(erase(bob, {}).ok());
+  EXPECT_TRUE(erase(bob, {first_key(), end_of_keys()}).ok());
   EXPECT_EQ(count(), 0U);
 }
 

@@ -15,6 +15,7 @@ from ._asyncio import AsyncClient
 from ._blocking import Client
 from ._calls import new_request_id
 from ._claim_call import Claim, SoldOut, Span
+from ._range_calls import END_OF_KEYS, FIRST_KEY
 from ._results import (AlreadyExists, BadInput, ConditionNotMet, Counters, EndedRowsWarning, Entry,
                        Error, Explanation, No, NotFound, Refused, Row, Step, Unknown)
 from ._step_calls import OutOfBounds, StepFailed
@@ -25,5 +26,5 @@ __all__ = ["AlreadyExists", "AsyncClient", "BadInput", "Client", "ConditionNotMe
            "EndedRowsWarning", "Entry", "Error", "Explanation", "No", "NotFound", "Refused", "Row",
            "Step", "Unknown", "new_request_id",
            "OutOfBounds", "StepFailed", "steps",
-           "Claim", "SoldOut", "Span",
+           "Claim", "SoldOut", "Span", "END_OF_KEYS", "FIRST_KEY",
            "Change", "FellBehind", "Watched"]

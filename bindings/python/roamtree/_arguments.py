@@ -81,7 +81,8 @@ def milliseconds(seconds: float | None) -> int:
     seconds = seconds_of("A ttl or a timeout", seconds)
     if not 0 < seconds < math.inf:
         raise BadInput(f"A time of {seconds} seconds is out of range; use a positive one, or None.")
-    return math.ceil(min(seconds * 1000, MOST_INT64))
+    # To the nearest, as the command rounds, or a repeat of its write would be another write.
+    return max(round(min(seconds * 1000, MOST_INT64)), 1)
 
 
 def bytes_of(name: str, given: object) -> bytes:

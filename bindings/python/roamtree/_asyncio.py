@@ -10,17 +10,34 @@ from typing import Any, Self
 
 from . import _native
 from ._arguments import Data, milliseconds
-from ._calls import (Answer, Arguments, BaseClient, Call, Identity, Operation, Pages, RequestId,
+from ._calls import (Answer, Arguments, BaseClient, Call, Identity, Operation, RequestId,
                      Rows, Write, finish_load, load_arguments)
 from ._claim_call import Claim, Span, claim_call
-from ._range_calls import count_call, delete_range_call, prepare_call, take_call
-from ._results import Entry, Explanation, Result, Row, entry_of, explanation_of, rows_of, value_of
+from ._range_calls import NOT_GIVEN, count_call, delete_range_call, prepare_call, take_call
+from ._results import Entry, Explanation, Refused, Result, Row, entry_of, explanation_of, value_of
+from ._scan_call import first_page
+from ._series import AsyncSeries
 from ._step_calls import StepResults, add_call, atomic_call, touch_call
-from ._watch_call import Watch, Watched
+from ._watch_call import Watched, first_watch
 from .steps import AtomicStep
 
 # Some type checkers do not know its eventfd functions.
 _linux: Any = os
+
+
+class CallFuture(asyncio.Future[Result]):
+    """Gives its call up as it is cancelled. Its task hears later, when other calls may have begun."""
+
+    __slots__ = ("call",)
+    call: tuple[BaseClient, "_native.Queue", int]
+
+    def give_up(self) -> None:
+        client, queue, tag = self.call
+        _native.give_up(client._handle, queue, tag)
+
+    def cancel(self, msg: Any = None) -> bool:
+        self.give_up()
+        return super().cancel(msg)
 
 
 class Completions:
@@ -37,11 +54,16 @@ class Completions:
         self.futures: dict[int, asyncio.Future[Result]] = {}
         # Results that have left the queue, and have yet to reach their futures.
         self.taken: deque[Result] = deque()
-        # Readable from the start of a delivery to its end, so the loop resumes one that was cut off.
-        self.unfinished = _linux.eventfd(0, _linux.EFD_CLOEXEC | _linux.EFD_NONBLOCK)
+        try:
+            has_results = _native.fileno(self.queue)
+            # Readable throughout a delivery, so the loop resumes one that was cut off.
+            self.unfinished = _linux.eventfd(0, _linux.EFD_CLOEXEC | _linux.EFD_NONBLOCK)
+        except OSError as error:
+            raise Refused("This process has no file descriptor left for the client; "
+                          "raise ulimit -n.") from error
         weakref.finalize(self, os.close, self.unfinished).atexit = False
         loop.add_reader(self.unfinished, self._deliver)
-        loop.add_reader(_native.fileno(self.queue), self._deliver)
+        loop.add_reader(has_results, self._deliver)
 
     def _deliver(self) -> None:
         # A signal's handler may raise between any two steps of Python, as at Ctrl-C. So a batch goes
@@ -67,7 +89,8 @@ os.register_at_fork(after_in_child=_completions.clear)
 class AsyncClient(BaseClient):
     """Make one for a process. Any event loop may use it, also a new one after fork().
 
-    Times are in seconds. A write whose task is cancelled may still take effect.
+    Times are in seconds. A write whose task is cancelled may still take effect, but not after this
+    client's later calls on its keys.
     """
 
     async def get(self, key: Data, *, timeout: float | None = None) -> bytes | None:
@@ -111,17 +134,12 @@ class AsyncClient(BaseClient):
                       make_request_id, timeout)
         return write.finish(await self._call(write.operation, write.arguments))
 
-    async def scan(
+    def scan(
         self, start: Data = b"", end: Data = b"", *, prefix: Data = b"", limit: int | None = None,
         reverse: bool = False, timeout: float | None = None,
     ) -> AsyncIterator[Row]:
         """The rows in [start, end) that begin with `prefix`, in order. It is not a snapshot."""
-        pages = Pages(start, end, prefix, limit, reverse, timeout)
-        while arguments := pages.next_arguments():
-            result = await self._call(_native.scan, arguments)
-            for row in rows_of(result):
-                yield row
-            pages.finish(result)
+        return AsyncSeries(self._call, first_page(start, end, prefix, limit, reverse, timeout))
 
     async def load(self, rows: Rows, *, timeout: float | None = None) -> int:
         """Puts many rows quickly. Not atomic: after Unknown, any of them may have been stored.
@@ -168,8 +186,8 @@ class AsyncClient(BaseClient):
         return await self._run(claim_call(spans, count, value, ttl, steps, leave_no_single, identity))
 
     async def take(
-        self, start: Data = b"", end: Data = b"", *, prefix: Data = b"", limit: int = 1,
-        request_id: RequestId | None = None, make_request_id: bool = False,
+        self, start: Data = NOT_GIVEN, end: Data = NOT_GIVEN, *, prefix: Data = NOT_GIVEN,
+        limit: int = 1, request_id: RequestId | None = None, make_request_id: bool = False,
         timeout: float | None = None,
     ) -> list[Row]:
         """Removes and returns the first rows, if there are any. No row goes to two callers."""
@@ -191,7 +209,7 @@ class AsyncClient(BaseClient):
         return await self._run(prepare_call(start, end, prefix, seconds, timeout))
 
     async def delete_range(
-        self, start: Data = b"", end: Data = b"", *, prefix: Data = b"",
+        self, start: Data = NOT_GIVEN, end: Data = NOT_GIVEN, *, prefix: Data = NOT_GIVEN,
         request_id: RequestId | None = None, make_request_id: bool = False,
         timeout: float | None = None,
     ) -> None:
@@ -199,7 +217,7 @@ class AsyncClient(BaseClient):
         identity = Identity(request_id, make_request_id, timeout)
         await self._run(delete_range_call(start, end, prefix, identity))
 
-    async def watch(
+    def watch(
         self, start: Data = b"", end: Data = b"", *, prefix: Data = b"", resume: str | None = None,
         with_rows: bool = False, whole_instants: bool = False, wait: float | None = None,
     ) -> AsyncIterator[Watched]:
@@ -207,9 +225,8 @@ class AsyncClient(BaseClient):
 
         The first batch comes when the watch is in force, and an empty one after `wait` idle seconds.
         """
-        watch = Watch(start, end, prefix, resume, with_rows, whole_instants, wait)
-        while True:
-            yield watch.finish(await self._call(_native.watch, watch.next_arguments()))
+        first = first_watch(start, end, prefix, resume, with_rows, whole_instants, wait)
+        return AsyncSeries(self._call, first)
 
     async def explain_get(self, key: Data, *, timeout: float | None = None) -> Explanation:
         """A lookup that also reports the path that it took."""
@@ -224,12 +241,20 @@ class AsyncClient(BaseClient):
     async def _run(self, call: Call[Answer]) -> Answer:
         return call.finish(await self._call(call.operation, call.arguments))
 
-    def _call(self, operation: Operation, arguments: Arguments) -> asyncio.Future[Result]:
+    async def _call(self, operation: Operation, arguments: Arguments) -> Result:
         loop = asyncio.get_running_loop()
         completions = _completions.get(id(loop))
         if completions is None:
             completions = _completions[id(loop)] = Completions(loop)
         tag = next(completions.tags)
-        operation(self._handle, completions.queue, tag, arguments)
-        future = completions.futures[tag] = loop.create_future()
-        return future
+        future = CallFuture(loop=loop)
+        future.call = self, completions.queue, tag
+        try:
+            operation(self._handle, completions.queue, tag, arguments)
+            completions.futures[tag] = future
+            # Only the loop may keep this alive.
+            del completions
+            return await future
+        except BaseException:
+            future.give_up()
+            raise

@@ -4,13 +4,15 @@ from collections.abc import Iterable, Iterator
 
 from . import _native
 from ._arguments import Data, milliseconds
-from ._calls import (Answer, Arguments, BaseClient, Call, Identity, Operation, Pages, RequestId,
+from ._calls import (Answer, Arguments, BaseClient, Call, Identity, Operation, RequestId,
                      Rows, Write, finish_load, load_arguments)
 from ._claim_call import Claim, Span, claim_call
-from ._range_calls import count_call, delete_range_call, prepare_call, take_call
-from ._results import Entry, Explanation, Result, Row, entry_of, explanation_of, rows_of, value_of
+from ._range_calls import NOT_GIVEN, count_call, delete_range_call, prepare_call, take_call
+from ._results import Entry, Explanation, Result, Row, entry_of, explanation_of, value_of
+from ._scan_call import first_page
+from ._series import BlockingSeries
 from ._step_calls import StepResults, add_call, atomic_call, touch_call
-from ._watch_call import Watch, Watched
+from ._watch_call import Watched, first_watch
 from .steps import AtomicStep
 
 # Python runs a signal's handler only between two waits, so this is how long Ctrl-C may take.
@@ -20,7 +22,8 @@ LONGEST_WAIT_MS = 50
 class Client(BaseClient):
     """Make one for a process. It is safe to share between threads, and to use after fork().
 
-    Times are in seconds. A write that Ctrl-C interrupts may still take effect.
+    Times are in seconds. A write that Ctrl-C interrupts may still take effect, but not after this
+    client's later calls on its keys.
     """
 
     def get(self, key: Data, *, timeout: float | None = None) -> bytes | None:
@@ -69,11 +72,7 @@ class Client(BaseClient):
         reverse: bool = False, timeout: float | None = None,
     ) -> Iterator[Row]:
         """The rows in [start, end) that begin with `prefix`, in order. It is not a snapshot."""
-        pages = Pages(start, end, prefix, limit, reverse, timeout)
-        while arguments := pages.next_arguments():
-            result = self._call(_native.scan, arguments)
-            yield from rows_of(result)
-            pages.finish(result)
+        return BlockingSeries(self._call, first_page(start, end, prefix, limit, reverse, timeout))
 
     def load(self, rows: Rows, *, timeout: float | None = None) -> int:
         """Puts many rows quickly. Not atomic: after Unknown, any of them may have been stored.
@@ -120,8 +119,8 @@ class Client(BaseClient):
         return self._run(claim_call(spans, count, value, ttl, steps, leave_no_single, identity))
 
     def take(
-        self, start: Data = b"", end: Data = b"", *, prefix: Data = b"", limit: int = 1,
-        request_id: RequestId | None = None, make_request_id: bool = False,
+        self, start: Data = NOT_GIVEN, end: Data = NOT_GIVEN, *, prefix: Data = NOT_GIVEN,
+        limit: int = 1, request_id: RequestId | None = None, make_request_id: bool = False,
         timeout: float | None = None,
     ) -> list[Row]:
         """Removes and returns the first rows, if there are any. No row goes to two callers."""
@@ -143,7 +142,7 @@ class Client(BaseClient):
         return self._run(prepare_call(start, end, prefix, seconds, timeout))
 
     def delete_range(
-        self, start: Data = b"", end: Data = b"", *, prefix: Data = b"",
+        self, start: Data = NOT_GIVEN, end: Data = NOT_GIVEN, *, prefix: Data = NOT_GIVEN,
         request_id: RequestId | None = None, make_request_id: bool = False,
         timeout: float | None = None,
     ) -> None:
@@ -159,9 +158,8 @@ class Client(BaseClient):
 
         The first batch comes when the watch is in force, and an empty one after `wait` idle seconds.
         """
-        watch = Watch(start, end, prefix, resume, with_rows, whole_instants, wait)
-        while True:
-            yield watch.finish(self._call(_native.watch, watch.next_arguments()))
+        first = first_watch(start, end, prefix, resume, with_rows, whole_instants, wait)
+        return BlockingSeries(self._call, first)
 
     def explain_get(self, key: Data, *, timeout: float | None = None) -> Explanation:
         """A lookup that also reports the path that it took."""
@@ -173,7 +171,11 @@ class Client(BaseClient):
     def _call(self, operation: Operation, arguments: Arguments) -> Result:
         # With a queue for each call, the result of one that was interrupted reaches no other.
         queue = _native.new_queue()
-        operation(self._handle, queue, 0, arguments)
-        while not (results := _native.take(queue, LONGEST_WAIT_MS)):
-            pass
+        try:
+            operation(self._handle, queue, 0, arguments)
+            while not (results := _native.take(queue, LONGEST_WAIT_MS)):
+                pass
+        except BaseException:
+            _native.give_up(self._handle, queue, 0)
+            raise
         return results[0]

@@ -3,7 +3,6 @@
 The two differ only in how they wait for a result.
 """
 
-import math
 import os
 import warnings
 from collections.abc import Callable, Iterable, Mapping
@@ -102,39 +101,6 @@ class Call(Generic[Answer]):
         return self._read(result)
 
 
-class Pages:
-    """Divides a scan into calls of at most PAGE_ROWS rows, each beginning where the last ended."""
-
-    def __init__(self, start: Data, end: Data, prefix: Data, limit: int | None, reverse: bool,
-                 timeout: float | None) -> None:
-        if limit is not None and (limit := whole_number("limit", limit)) < 0:
-            raise BadInput("The limit is negative; use None for no limit.")
-        self._start, self._end = range_of(start, end, prefix)
-        self._reverse = flag("reverse", reverse)
-        self._timeout_ms = milliseconds(timeout)
-        self._rows_left = math.inf if limit is None else limit
-
-    def next_arguments(self) -> Arguments | None:
-        """None once the scan has ended."""
-        if self._rows_left == 0:
-            return None
-        return (self._start, self._end, min(self._rows_left, PAGE_ROWS),
-                REVERSE if self._reverse else 0, self._timeout_ms)
-
-    def finish(self, result: Result) -> None:
-        raise_unless_answered(result)
-        rows = result[5]
-        if len(rows) < PAGE_ROWS:
-            self._rows_left = 0
-            return
-        self._rows_left -= len(rows)
-        last_key = rows[-1][0]
-        if self._reverse:
-            self._end = last_key
-        else:
-            self._start = last_key + b"\0"
-
-
 def range_of(start: Data, end: Data, prefix: Data) -> tuple[bytes, bytes]:
     """The bounds of the keys in [start, end) that begin with `prefix`."""
     start, end, prefix = bytes_of("start", start), bytes_of("end", end), bytes_of("prefix", prefix)
@@ -175,7 +141,10 @@ class BaseClient:
         self._handle: _native.Handle | None = opened
 
     def close(self) -> None:
-        """Ends the calls in flight as if their deadlines had come. Later ones raise ValueError."""
+        """Ends the calls in flight as if their deadlines had come. Later ones raise ValueError.
+
+        It waits up to two seconds to cancel the writes whose outcome is unknown.
+        """
         self._handle = None
 
     def counters(self) -> Counters:

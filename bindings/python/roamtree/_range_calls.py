@@ -6,12 +6,25 @@ from ._calls import Call, Identity, range_of
 from ._results import BadInput, Row, rows_of
 
 
+class _NotGiven(bytes):
+    """Tells a bound that was left out from one that is empty."""
+
+
+NOT_GIVEN = _NotGiven()
+# As first_key() and end_of_keys() of roamtree/client.h.
+FIRST_KEY = b"\0"
+END_OF_KEYS = b"\xff" * 1025
+
+
 def closed_range(start: Data, end: Data, prefix: Data) -> tuple[bytes, bytes]:
     """An empty bound is open to a scan, but here it could remove far more than was meant."""
-    bounds = range_of(start, end, prefix)
+    low, high = range_of(start, end, prefix)
+    for name, given in (("start", start), ("end", end), ("prefix", prefix)):
+        if not given and given is not NOT_GIVEN:
+            raise BadInput(f"The {name} is empty; give a key, since this call removes rows.")
     if not (prefix or (start and end)):
         raise BadInput("This call removes rows, so give both start and end, or a prefix.")
-    return bounds
+    return low, high or END_OF_KEYS
 
 
 def take_call(start: Data, end: Data, prefix: Data, limit: int,

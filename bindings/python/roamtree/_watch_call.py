@@ -4,9 +4,11 @@ from collections.abc import Callable
 from itertools import repeat
 from typing import Any, NamedTuple
 
+from . import _native
 from ._arguments import Data, flag, milliseconds, wrong_type
 from ._calls import Arguments, range_of
 from ._results import NO, BadInput, No, Result, raise_unless_answered
+from ._series import Place, Request
 
 # The flags of roamtree/c.h.
 WITH_ROWS, WHOLE_INSTANTS = 1, 2
@@ -42,31 +44,28 @@ class FellBehind(No):
     """Some changes after the last token are no longer kept. Begin again, with the rows."""
 
 
-class Watch:
-    """A series of calls, each of which resumes from the token of the last."""
+def first_watch(start: Data, end: Data, prefix: Data, resume: str | None, with_rows: bool,
+                whole_instants: bool, wait: float | None) -> Request[Watched]:
+    """The first of a series of calls, each of which resumes from the token of the last."""
+    if resume is not None and not isinstance(resume, str):
+        raise wrong_type("resume", "a str", resume)
+    if resume == "":
+        raise BadInput("The token is empty; use None to begin a new watch.")
+    flags = ((WITH_ROWS if flag("with_rows", with_rows) else 0)
+             | (WHOLE_INSTANTS if flag("whole_instants", whole_instants) else 0))
+    arguments = (*range_of(start, end, prefix), resume, flags, milliseconds(wait))
+    return Request(_native.watch, arguments, read_watched)
 
-    def __init__(self, start: Data, end: Data, prefix: Data, resume: str | None, with_rows: bool,
-                 whole_instants: bool, wait: float | None) -> None:
-        if resume is not None and not isinstance(resume, str):
-            raise wrong_type("resume", "a str", resume)
-        if resume == "":
-            raise BadInput("The token is empty; use None to begin a new watch.")
-        self._range = range_of(start, end, prefix)
-        self._token = resume
-        self._flags = ((WITH_ROWS if flag("with_rows", with_rows) else 0)
-                       | (WHOLE_INSTANTS if flag("whole_instants", whole_instants) else 0))
-        self._wait_ms = milliseconds(wait)
 
-    def next_arguments(self) -> Arguments:
-        return (*self._range, self._token, self._flags, self._wait_ms)
-
-    def finish(self, result: Result) -> Watched:
-        raise_unless_answered(result)
-        if result[1] == NO or result[13] is None:
-            raise FellBehind("Some changes are no longer kept; begin again with the rows.")
-        changes, token, in_force, is_instant = result[13]
-        self._token = token
-        # As in rows_of.
-        new_change: Callable[..., Any] = tuple.__new__
-        return Watched(list(map(new_change, repeat(Change), changes)), token, bool(in_force),
-                       bool(is_instant))
+def read_watched(arguments: Arguments, result: Result) -> Place[Watched]:
+    raise_unless_answered(result)
+    if result[1] == NO or result[13] is None:
+        raise FellBehind("Some changes are no longer kept; begin again with the rows.")
+    changes, token, in_force, is_instant = result[13]
+    # As in rows_of.
+    new_change: Callable[..., Any] = tuple.__new__
+    watched = Watched(list(map(new_change, repeat(Change), changes)), token, bool(in_force),
+                      bool(is_instant))
+    start, end, _, flags, wait_ms = arguments
+    return Place(iter([watched]), None,
+                 Request(_native.watch, (start, end, token, flags, wait_ms), read_watched))

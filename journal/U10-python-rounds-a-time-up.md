@@ -1,0 +1,8 @@
+# U10: Python's repeat of the command's write was called another write
+
+**Decision.** Python rounds a time to the nearest millisecond, as the command does, and to at least one.
+
+A tester of the client libraries found it. `16.1 * 1000` is just above 16,100, Python rounded that up, and a time to live is part of a write's fingerprint.
+Rounding to the microsecond and then up was rejected, since 600.0004 would still differ from the command's.
+
+The test is `test_a_repeat_of_the_commands_write_has_the_same_time_to_live`.

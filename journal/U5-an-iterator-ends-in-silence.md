@@ -1,0 +1,13 @@
+# U5: after an interrupted step, a Python scan or watch ended as if it were whole
+
+**Decision.** Scans and watches are iterator objects that keep their place, and not generators.
+A step that is cancelled, is interrupted or raises can be taken again.
+The place is replaced in one assignment, so a signal's handler cannot leave it half changed.
+Bad arguments now raise at the call, and not at the first step.
+
+A tester of the client libraries found it. `asyncio.wait_for(anext(watch), 0.2)` timed out once, and `async for` then ended normally. Any exception finishes a generator.
+
+Making a new generator after an exception was rejected. A handler can run just after `next()` has taken a row, which would then be lost in silence.
+A watch's call that is given up also ends in the engine, and leaves its state for the next, so that cancelled steps do not pile up.
+
+The tests are the last four of `tests/test_giving_up.py`.
