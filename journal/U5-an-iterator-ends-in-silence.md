@@ -3,7 +3,7 @@
 **Decision.** Scans and watches are iterator objects that keep their place, and not generators.
 A step that is cancelled, is interrupted or raises can be taken again.
 The place is replaced in one assignment, so a signal's handler cannot leave it half changed.
-Bad arguments now raise at the call, and not at the first step.
+Arguments are still checked at the first step. A first version checked them at the call, which broke a test of watches.
 
 A tester of the client libraries found it. `asyncio.wait_for(anext(watch), 0.2)` timed out once, and `async for` then ended normally. Any exception finishes a generator.
 

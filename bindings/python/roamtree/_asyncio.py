@@ -6,6 +6,7 @@ import os
 import weakref
 from collections import deque
 from collections.abc import AsyncIterator, Iterable
+from functools import partial
 from typing import Any, Self
 
 from . import _native
@@ -139,7 +140,8 @@ class AsyncClient(BaseClient):
         reverse: bool = False, timeout: float | None = None,
     ) -> AsyncIterator[Row]:
         """The rows in [start, end) that begin with `prefix`, in order. It is not a snapshot."""
-        return AsyncSeries(self._call, first_page(start, end, prefix, limit, reverse, timeout))
+        first = partial(first_page, start, end, prefix, limit, reverse, timeout)
+        return AsyncSeries(self._call, first)
 
     async def load(self, rows: Rows, *, timeout: float | None = None) -> int:
         """Puts many rows quickly. Not atomic: after Unknown, any of them may have been stored.
@@ -225,7 +227,7 @@ class AsyncClient(BaseClient):
 
         The first batch comes when the watch is in force, and an empty one after `wait` idle seconds.
         """
-        first = first_watch(start, end, prefix, resume, with_rows, whole_instants, wait)
+        first = partial(first_watch, start, end, prefix, resume, with_rows, whole_instants, wait)
         return AsyncSeries(self._call, first)
 
     async def explain_get(self, key: Data, *, timeout: float | None = None) -> Explanation:

@@ -1,6 +1,7 @@
 """The blocking client."""
 
 from collections.abc import Iterable, Iterator
+from functools import partial
 
 from . import _native
 from ._arguments import Data, milliseconds
@@ -72,7 +73,8 @@ class Client(BaseClient):
         reverse: bool = False, timeout: float | None = None,
     ) -> Iterator[Row]:
         """The rows in [start, end) that begin with `prefix`, in order. It is not a snapshot."""
-        return BlockingSeries(self._call, first_page(start, end, prefix, limit, reverse, timeout))
+        first = partial(first_page, start, end, prefix, limit, reverse, timeout)
+        return BlockingSeries(self._call, first)
 
     def load(self, rows: Rows, *, timeout: float | None = None) -> int:
         """Puts many rows quickly. Not atomic: after Unknown, any of them may have been stored.
@@ -158,7 +160,7 @@ class Client(BaseClient):
 
         The first batch comes when the watch is in force, and an empty one after `wait` idle seconds.
         """
-        first = first_watch(start, end, prefix, resume, with_rows, whole_instants, wait)
+        first = partial(first_watch, start, end, prefix, resume, with_rows, whole_instants, wait)
         return BlockingSeries(self._call, first)
 
     def explain_get(self, key: Data, *, timeout: float | None = None) -> Explanation:

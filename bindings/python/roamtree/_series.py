@@ -30,14 +30,18 @@ class Place(NamedTuple, Generic[Item]):
 
 
 class Series(Generic[Item]):
-    def __init__(self, first: Request[Item] | None) -> None:
+    def __init__(self, first: Callable[[], Request[Item] | None]) -> None:
+        self._first = first
+        self._start: Place[Item] = Place(iter(()), None, None)
         # Replaced as a whole, since a signal's handler may raise between any two statements.
-        self._place: Place[Item] = Place(iter(()), None, first)
+        self._place = self._start
         self._is_waiting = False
 
     def _next_request(self) -> Request[Item] | None:
         if self._is_waiting:
             raise RuntimeError("Another step of this iterator has yet to end.")
+        if self._place is self._start:
+            return self._first()
         items, failure, request = self._place
         if failure is not None:
             self._place = Place(items, None, request)
@@ -47,7 +51,7 @@ class Series(Generic[Item]):
 
 class BlockingSeries(Series[Item]):
     def __init__(self, call: Callable[[Operation, Arguments], Result],
-                 first: Request[Item] | None) -> None:
+                 first: Callable[[], Request[Item] | None]) -> None:
         super().__init__(first)
         self._call = call
 
@@ -71,7 +75,7 @@ class BlockingSeries(Series[Item]):
 
 class AsyncSeries(Series[Item]):
     def __init__(self, call: Callable[[Operation, Arguments], Awaitable[Result]],
-                 first: Request[Item] | None) -> None:
+                 first: Callable[[], Request[Item] | None]) -> None:
         super().__init__(first)
         self._call = call
 
