@@ -89,7 +89,7 @@ void Windows::review_total(Instant now) {
   counted_at_ = now;
   const size_t before = std::exchange(total_queued_, 0);
   for (const Key key : queueing_) total_queued_ += windows_.at(key).queue.size();
-  is_draining_ = now >= overloaded_until_ && total_queued_ < before - before / kDrainDivisor;
+  is_draining_ = now >= overload_.until && total_queued_ < before - before / kDrainDivisor;
 }
 
 // The backlog is the time over which the queued calls came. A burst has none, however long it takes
@@ -97,26 +97,30 @@ void Windows::review_total(Instant now) {
 // its chance to drain.
 bool Windows::must_refuse_first(Window& window, Instant now) {
   const Queued& first = window.queue.begin()->second;
+  const Duration timeout = first.ticket.timeout;
   const Duration backlog = window.newest_came_at - first.since;
   const bool is_congested = now - window.marked_at < kSpell;
   if (now - window.reviewed_at >= kSpell) {
     review_total(now);
     if (!is_congested) window.growth = {now, window.queue.size(), backlog};
     window.growth.note(window.queue.size(), backlog, now);
-    const Duration surge = now < overloaded_until_ ? kSpell : settings_.surge;
-    const bool is_beyond_surge = window.growth.lasted >= settings_.surge ||
-                                 backlog > std::min(surge, first.ticket.timeout / 4 * 3);
+    // The longest timeout for which this is more than a surge.
+    Duration reach = backlog > kSpell ? overload_.reach(now) : Duration{};
+    if (backlog > timeout / 4 * 3) reach = std::max(reach, timeout);
+    if (window.growth.lasted >= settings_.surge || backlog > settings_.surge)
+      reach = Duration::max();
     const bool is_growing = window.reviewed_backlog && backlog >= *window.reviewed_backlog;
-    if (is_congested && is_growing && is_beyond_surge && !is_draining_)
-      window.overloaded_until = now + kSpell;
+    if (is_congested && is_growing && reach > 0ns && !is_draining_)
+      window.overload.extend(reach, kSpell, now);
     window.reviewed_at = now;
     window.reviewed_backlog = is_congested ? std::optional(backlog) : std::nullopt;
   }
   // A few callers that each wait for an answer would only bring their next calls sooner.
   const bool has_excess = backlog > settings_.overload_wait &&
                           static_cast<float>(window.queue.size()) > settings_.first_width;
-  if (!has_excess || !is_congested || now >= window.overloaded_until) return false;
-  overloaded_until_ = window.overloaded_until = now + 4 * kSpell;
+  if (!has_excess || !is_congested || timeout > window.overload.reach(now)) return false;
+  window.overload.until = now + 4 * kSpell;
+  overload_.extend(window.overload.longest_timeout, 4 * kSpell, now);
   return true;
 }
 

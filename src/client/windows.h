@@ -12,13 +12,15 @@
 // than a surge lasts, or holds more than a surge's worth of calls, it is an overload: from then on,
 // and for as long as there is an excess, calls are refused after a short wait. An overloaded
 // cluster keeps moving its ranges, so meanwhile no other queue is given a whole surge. A queue that
-// only stands or drains is never refused.
+// only stands or drains is never refused. One that is too long only for some calls' short timeouts
+// is an overload only to the calls that are no more patient than those.
 #pragma once
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <utility>
@@ -102,6 +104,17 @@ class Windows {
 
     void note(size_t new_length, Duration new_backlog, Instant now);
   };
+  struct Overload {
+    Instant until{};
+    // Calls with a longer timeout are not refused.
+    Duration longest_timeout{};
+
+    // Zero once it is over.
+    Duration reach(Instant now) const { return now < until ? longest_timeout : Duration{}; }
+    void extend(Duration timeout, Duration length, Instant now) {
+      *this = {now + length, std::max(reach(now), timeout)};
+    }
+  };
   struct Window {
     float width = 0;
     uint32_t out = 0;
@@ -115,7 +128,7 @@ class Windows {
     uint32_t refusals = 0;
 
     Instant marked_at{};
-    Instant overloaded_until{};
+    Overload overload;
     // When its backlog was last looked at, and what that was, if the window was congested then.
     Instant reviewed_at{};
     std::optional<Duration> reviewed_backlog;
@@ -134,7 +147,7 @@ class Windows {
   // The call that `next` last gave, which does not go to the back of the queue.
   uint64_t called_ = 0;
   // The latest of all the windows'.
-  Instant overloaded_until_{};
+  Overload overload_;
   // How many calls were queued in all windows at the last count, and whether that was fewer than at
   // the one before. No overload begins while it is, since the cluster is catching up.
   Instant counted_at_{};

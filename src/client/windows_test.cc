@@ -33,6 +33,7 @@ class WindowsTest : public testing::Test {
     now += 1ns;
     while (auto ticket = windows.next(now)) {
       ticket->is_new = false;
+      if (ticket->refused) longest_refused = std::max(longest_refused, ticket->timeout);
       ticket->refused ? void(refused++) : enter(*ticket);
     }
     return out;
@@ -49,6 +50,7 @@ class WindowsTest : public testing::Test {
   Windows::Key busy = kBusy;
   Instant now = Instant{} + 1h;
   Duration timeout = 10s;
+  Duration longest_refused{};
   uint64_t next_serial = 1;
   int out = 0;
   int served = 0;
@@ -162,6 +164,16 @@ TEST_F(WindowsTest, RefusesBeforeAShortTimeoutRunsOut) {
   timeout = 1s;
   offer(20, 1250ms);
   EXPECT_GT(refused, 0);
+}
+
+TEST_F(WindowsTest, ShortTimeoutsGetNoPatientCallRefused) {
+  for (const Instant end = now + 1500ms; now < end; answer(/*marked=*/true)) {
+    for (const Duration each : {100ms, 100ms, 100ms, 10'000ms, 100ms, 100ms, 100ms}) {
+      timeout = each;
+      call(1);
+    }
+  }
+  EXPECT_EQ(longest_refused, 100ms);
 }
 
 TEST_F(WindowsTest, AnOverloadThatPausesGetsNoSecondSurgeButALaterOneDoes) {
