@@ -11,4 +11,4 @@ The first attempt arrived late, found that record, and was sent on to a group wh
 `RetryRecords::find` prefers a record to a cancellation. Reversing that was rejected, since the client's `follow` must read the record of a visit that it has just cancelled.
 So `ApplyResult::is_cancelled` says both, and `Writer::finish` keeps such an attempt from the traveller.
 
-The test is `UnfinishedTravel.ARepeatsRecordSendsNoCancelledAttemptOn`. Its first form had a second client repeat the take, and never got that far: simulated clients have no entropy, so two can share a nonce.
+The test is `UnfinishedTravel.ARepeatsRecordSendsNoCancelledAttemptOn`. Its first form passed without the fix: it gave the first call an ID of its own, and no home sends such a call on from its first visit.

@@ -71,10 +71,11 @@ TEST_P(UnfinishedTravel, AnUnknownClaimTakesNoSeatThatItsClientHasSinceSeenFree)
 }
 
 TEST_P(UnfinishedTravel, ARepeatsRecordSendsNoCancelledAttemptOn) {
-  const TakeOptions once{.request_id = cluster.new_request_id(), .timeout = 500ms};
+  const std::optional<Result>* first = nullptr;
   Trap& late = abandon_on_the_way_to(pb::Write::TAKE, "a", [&] {
-    return &begin_take(alice, {"a", "c"}, once);
+    return first = &begin_take(alice, {"a", "c"}, {.timeout = 500ms, .make_request_id = true});
   });
+  const TakeOptions once{.request_id = first->value().request_id, .timeout = 500ms};
   ASSERT_EQ(alice.get("b1").outcome, Outcome::kNo);
   abandon_on_the_way_to(pb::Write::TAKE, "b", [&] { return &begin_take(alice, {"a", "c"}, once); });
   ASSERT_TRUE(alice.put("b1", "job").ok());
