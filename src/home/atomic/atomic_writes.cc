@@ -24,9 +24,18 @@ bool AtomicWrites::write(pb::Continuation& continuation, const group::OwnedBranc
     return !leadership_.is_shifting_holds() &&
            writer_.write(continuation, owned, now, write.coordination());
   }
-  if (gate_.is_in_use() && gate_.admit(continuation, nullptr, now) != PinGate::Passage::kGo) {
+  if (!gate_.is_in_use()) return begin_or_log(continuation, owned, now);
+  const Reservations::Waiter waiter = gate_.identify(continuation, nullptr);
+  if (gate_.admit(continuation, waiter, nullptr, now) != PinGate::Passage::kGo ||
+      !begin_or_log(continuation, owned, now)) {
     return false;
   }
+  gate_.release(waiter);
+  return true;
+}
+
+bool AtomicWrites::begin_or_log(pb::Continuation& continuation, const group::OwnedBranch& owned,
+                                Instant now) {
   if (!walk::steps_of(continuation).empty() && coordinator_.needs_attempt(continuation)) {
     return coordinator_.begin(continuation, owned, now);
   }
@@ -37,7 +46,8 @@ bool AtomicWrites::prepare(pb::Continuation& continuation, const group::OwnedBra
                            Instant now) {
   prepare_.ParseFromString(continuation.write().coordination());
   const pb::Attempt* holder = prepare_.has_other_intents() ? &prepare_.attempt() : nullptr;
-  const PinGate::Passage passage = gate_.admit(continuation, holder, now);
+  const Reservations::Waiter waiter = gate_.identify(continuation, &prepare_.attempt());
+  const PinGate::Passage passage = gate_.admit(continuation, waiter, holder, now);
   if (passage == PinGate::Passage::kWait) return false;
   if (passage == PinGate::Passage::kGiveWay) {
     pb::PartResult result;
@@ -51,6 +61,7 @@ bool AtomicWrites::prepare(pb::Continuation& continuation, const group::OwnedBra
   const std::deque<LoggedWrites::Entry>& logged = writer_.logged().all();
   const size_t logged_before = logged.size();
   if (!writer_.write(continuation, owned, now, serialize(prepare_))) return false;
+  gate_.release(waiter);
   if (logged.size() > logged_before) {
     gate_.note_logged(logged.back().continuation, logged.back().index);
   }
@@ -58,8 +69,8 @@ bool AtomicWrites::prepare(pb::Continuation& continuation, const group::OwnedBra
 }
 
 Instant AtomicWrites::turn(Instant now) {
-  gate_.turn(now);
   Instant wake = coordinator_.turn(now);
+  if (gate_.turn(now)) wake = now;
   wake = std::min(wake, resolver_.turn(now));
   resolver_.flush();
   requests_.flush();

@@ -31,6 +31,7 @@ class AtomicWrites {
   void step_down(std::vector<pb::Continuation>& waiting) { coordinator_.step_down(waiting); }
 
  private:
+  bool begin_or_log(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
   bool prepare(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
 
   const Leadership& leadership_;

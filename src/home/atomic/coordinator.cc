@@ -59,11 +59,9 @@ bool Coordinator::begin(pb::Continuation& write, const group::OwnedBranch& owned
   attempt.began_at = now;
   attempt.bytes = 2 * (walk::footprint(write) + most_result_bytes(write));
   bytes_ += attempt.bytes;
-  const uint64_t date_ms =
-      group::request_date_ms(group::LoggedWrite::of(write.key(), write.write()));
   attempt.name.set_id(id);
   attempt.name.set_deciding_key(write.key());
-  attempt.name.set_began_ms(date_ms - std::min<uint64_t>(date_ms, write.age_ms()));
+  attempt.name.set_began_ms(gate_.identify(write, nullptr).began_ms);
   attempt.name.set_era(raw(era_of_group(leadership_.group())));
   attempt.decision.set_attempt(id);
   attempt.decision.set_epoch(owned.epoch);
@@ -181,9 +179,10 @@ bool Coordinator::decide(Attempt& attempt, Instant now) {
   const group::OwnedBranch* owned =
       leadership_.group().owned_branches().find_served(attempt.write.key());
   const bool has_moved = owned == nullptr || owned->epoch != attempt.decision.epoch();
+  const Reservations::Waiter waiter = gate_.identify(attempt.write, &attempt.name);
   const PinGate::Passage passage = attempt.decision.results().has_failure()
                                        ? PinGate::Passage::kGo
-                                       : gate_.admit(attempt.write, &attempt.name, now);
+                                       : gate_.admit(attempt.write, waiter, &attempt.name, now);
   if (RT_REACHED_IF("atomic: a deciding key moved during an attempt", has_moved) ||
       passage == PinGate::Passage::kGiveWay) {
     give_way(attempt);
@@ -194,6 +193,7 @@ bool Coordinator::decide(Attempt& attempt, Instant now) {
       !writer_.write(attempt.write, *owned, now, serialize(attempt.decision))) {
     return false;
   }
+  gate_.release(waiter);
   if (writer_.logged().all().size() == logged_before) {
     // The writer has refused it.
     end(attempt);

@@ -3,6 +3,10 @@
 #include <algorithm>
 
 #include "base/probes.h"
+#include "group/fingerprint.h"
+#include "home/logged_writes.h"
+#include "tree/rows.h"
+#include "walk/operation.h"
 
 namespace roamtree::home {
 namespace {
@@ -11,6 +15,9 @@ using group::Access;
 
 // Longer than a commit takes.
 constexpr Duration kContentionMemory = 100ms;
+// A caller's ID may have been made long before its write, or by a wrong clock. It puts the write no
+// further than this ahead of others, or behind them.
+constexpr uint64_t kMostHeadStartMs = 250;
 
 bool is_earlier(const pb::Attempt& a, const pb::Attempt& b) {
   return std::pair(a.began_ms(), a.id()) < std::pair(b.began_ms(), b.id());
@@ -18,9 +25,92 @@ bool is_earlier(const pb::Attempt& a, const pb::Attempt& b) {
 
 }  // namespace
 
-PinGate::Passage PinGate::admit(const pb::Continuation& write, const pb::Attempt* holder,
-                                Instant now) {
+Reservations::Waiter PinGate::identify(const pb::Continuation& write,
+                                       const pb::Attempt* attempt) const {
+  if (attempt != nullptr && write.write().kind() == pb::Write::PREPARE) {
+    return {group::hash_with_seed(write.write().value(), group::hash_of(attempt->deciding_key())),
+            attempt->began_ms()};
+  }
+  const uint64_t name = write.write().nonce() != 0 ? write.write().nonce() : request_of(write);
+  if (attempt != nullptr) return {name, attempt->began_ms()};
+  const uint64_t now_ms = std::max(leadership_.time_ms(), kMostHeadStartMs);
+  const uint64_t date_ms =
+      std::clamp(group::request_date_ms(group::LoggedWrite::of(write.key(), write.write())),
+                 now_ms - kMostHeadStartMs, now_ms + kMostHeadStartMs);
+  return {name, date_ms - std::min<uint64_t>(date_ms, write.age_ms())};
+}
+
+PinGate::Passage PinGate::admit(const pb::Continuation& write, const Reservations::Waiter& waiter,
+                                const pb::Attempt* holder, Instant now) {
   if (!is_in_use()) return Passage::kGo;
+  Passage passage = pass_pins(write, holder, now);
+  if (write.write().kind() == pb::Write::PREPARE && passage == Passage::kGo &&
+      RT_REACHED_IF("atomic: a reservation kept out a pin", is_kept_out(write, waiter))) {
+    passage = holder != nullptr ? Passage::kGiveWay : Passage::kWait;
+  }
+  if (passage == Passage::kWait) {
+    reservations_.reserve(
+        waiter, [&] { return keys_of(write); }, leadership_.group().intents(), now);
+  } else {
+    reservations_.renew(waiter.name);
+  }
+  return passage;
+}
+
+bool PinGate::is_kept_out(const pb::Continuation& prepare,
+                          const Reservations::Waiter& waiter) const {
+  if (reservations_.empty()) return false;
+  for (walk::StepReader steps(walk::steps_of(prepare)); const auto step = steps.next();) {
+    const Access access = step->writes() ? Access::kWrite : Access::kRead;
+    if (reservations_.keeps_out(waiter, step->key, access)) return true;
+  }
+  return false;
+}
+
+Reservations::Keys PinGate::keys_of(const pb::Continuation& write) const {
+  const pb::Write::Kind kind = write.write().kind();
+  const std::string& value = write.write().value();
+  KeyRanges all;
+  if (kind == pb::Write::LOAD) {
+    for (tree::RowReader rows(value); const auto row = rows.next();) {
+      append(all, {std::string(row->key), successor_of(row->key)});
+    }
+  } else {
+    all = walk::keys_touched(kind, write.key(), value);
+  }
+  if (kind != pb::Write::ATOMIC && kind != pb::Write::PREPARE) return {all, all};
+  std::string writing;
+  for (walk::StepReader steps(value); const auto step = steps.next();) {
+    if (leadership_.group().owned_branches().find_served(step->key) == nullptr) continue;
+    if (step->writes() || has_expired_row(step->key))
+      walk::append_step({.key = step->key}, writing);
+  }
+  return {std::move(all), walk::keys_of_steps(writing)};
+}
+
+// Any pin among its spans may be the next to hold the claim up.
+PinGate::Passage PinGate::pass_claim(const pb::Continuation& claim,
+                                     const pb::Attempt* holder) const {
+  const group::Group& group = leadership_.group();
+  const auto logged = group::LoggedWrite::of(claim.key(), claim.write());
+  if (!group.intents().has_pins() ||
+      group.plan_visit(logged, leadership_.time_ms()).verdict != group::Verdict::kHeldUp) {
+    return Passage::kGo;
+  }
+  Passage passage = Passage::kWait;
+  if (holder == nullptr) return passage;
+  for (const KeyRange& range : keys_of(claim).all) {
+    group.intents().visit_pins(range.low, range.high, Access::kWrite,
+                               [&](const pb::Pin& pin, uint64_t /*arrival*/) {
+                                 if (is_earlier(pin.attempt(), *holder))
+                                   passage = Passage::kGiveWay;
+                               });
+  }
+  return passage;
+}
+
+PinGate::Passage PinGate::pass_pins(const pb::Continuation& write, const pb::Attempt* holder,
+                                    Instant now) {
   const pb::Write::Kind kind = write.write().kind();
   // A range is cleared only as far as its first pin, so only its own key can hold it up.
   if (kind <= pb::Write::DELETE || kind == pb::Write::TAKE || kind == pb::Write::DELETE_RANGE) {
@@ -29,10 +119,7 @@ PinGate::Passage PinGate::admit(const pb::Continuation& write, const pb::Attempt
   const group::Group& group = leadership_.group();
   const auto logged = group::LoggedWrite::of(write.key(), write.write());
   Passage passage = group.intents().blocks(logged) ? Passage::kWait : Passage::kGo;
-  if (kind == pb::Write::CLAIM && group.intents().has_pins() &&
-      group.plan_visit(logged, leadership_.time_ms()).verdict == group::Verdict::kHeldUp) {
-    passage = holder != nullptr ? Passage::kGiveWay : Passage::kWait;
-  }
+  if (kind == pb::Write::CLAIM) passage = pass_claim(write, holder);
   for (walk::StepReader steps(walk::steps_of(write)); const auto step = steps.next();) {
     if (group.owned_branches().find_served(step->key) == nullptr) continue;
     passage = std::max(passage, admit_step(*step, kind == pb::Write::PREPARE, holder, now));
@@ -44,9 +131,8 @@ PinGate::Passage PinGate::admit_step(const walk::StepView& step, bool makes_pin,
                                      const pb::Attempt* holder, Instant now) {
   const group::Intents& intents = leadership_.group().intents();
   Passage passage = Passage::kGo;
-  bool writes = step.writes();
   if (intents.blocks(step.key, Access::kWrite)) {
-    writes = writes || has_expired_row(step.key);
+    const bool writes = step.writes() || has_expired_row(step.key);
     intents.visit_pins(step.key, successor_of(step.key), writes ? Access::kWrite : Access::kRead,
                        [&](const pb::Pin& pin, uint64_t /*arrival*/) {
                          const pb::Attempt& other = pin.attempt();
@@ -57,19 +143,13 @@ PinGate::Passage PinGate::admit_step(const walk::StepView& step, bool makes_pin,
   }
   if (passage != Passage::kGo) {
     RT_REACHED("atomic: a write met a pin");
-    Contended& contended = contended_[std::string(step.key)];
-    contended.forget_at = now + kContentionMemory;
-    if (writes) contended.is_wanted_until_turn = turns_ + 2;
+    contended_[std::string(step.key)].forget_at = now + kContentionMemory;
     return passage;
   }
 
   const auto found = contended_.find(step.key);
   if (found == contended_.end()) return passage;
-  const Contended& contended = found->second;
-  if (!leadership_.has_applied(contended.pinned_at)) return Passage::kWait;
-  if (writes || !makes_pin || turns_ >= contended.is_wanted_until_turn) return passage;
-  RT_REACHED("atomic: a waiting writer kept out a shared pin");
-  return holder != nullptr ? Passage::kGiveWay : Passage::kWait;
+  return leadership_.has_applied(found->second.pinned_at) ? passage : Passage::kWait;
 }
 
 // A step that finds an expired row erases it, and so is a write.
@@ -89,11 +169,12 @@ void PinGate::note_logged(const pb::Continuation& prepare, replica::LogIndex ind
   }
 }
 
-void PinGate::turn(Instant now) {
-  turns_++;
-  if (contended_.empty() || now < next_sweep_) return;
-  next_sweep_ = now + kContentionMemory / 2;
-  absl::erase_if(contended_, [&](const auto& entry) { return entry.second.forget_at <= now; });
+bool PinGate::turn(Instant now) {
+  if (!contended_.empty() && now >= next_sweep_) {
+    next_sweep_ = now + kContentionMemory / 2;
+    absl::erase_if(contended_, [&](const auto& entry) { return entry.second.forget_at <= now; });
+  }
+  return reservations_.turn(leadership_.group().intents(), now);
 }
 
 bool awaits_intents(pb::Continuation& read, std::string_view low, std::string_view high,

@@ -5,8 +5,7 @@
 // does hold some waits only for later attempts, and gives way to earlier ones, so no attempts wait
 // for each other in a cycle. That is the wait-die rule of Rosenkrantz, Stearns and Lewis.
 //
-// Shared pins that overlap could keep a writer out for ever. So while one waits, the key gets no
-// new shared pins.
+// A write that waits keeps later attempts from pinning its keys (reservations.h).
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -14,6 +13,7 @@
 #include <string>
 #include <string_view>
 
+#include "home/atomic/reservations.h"
 #include "home/leadership.h"
 #include "walk/steps.h"
 
@@ -27,31 +27,42 @@ class PinGate {
   explicit PinGate(const Leadership& leadership) : leadership_(leadership) {}
 
   // Whether `admit` could say anything but kGo.
-  bool is_in_use() const { return leadership_.group().intents().has_pins() || !contended_.empty(); }
+  bool is_in_use() const {
+    return leadership_.group().intents().has_pins() || !contended_.empty() ||
+           !reservations_.empty();
+  }
+  // The write's name and age. `attempt` is null unless it has one.
+  Reservations::Waiter identify(const pb::Continuation& write, const pb::Attempt* attempt) const;
   // Looks at the write's keys in this group. `holder` is its attempt, if that may hold pins.
-  Passage admit(const pb::Continuation& write, const pb::Attempt* holder, Instant now);
+  Passage admit(const pb::Continuation& write, const Reservations::Waiter& waiter,
+                const pb::Attempt* holder, Instant now);
+  // Call this when a write that was admitted has been logged, or otherwise no longer waits.
+  void release(const Reservations::Waiter& waiter) { reservations_.release(waiter.name); }
   // Call this when a PREPARE has been logged.
   void note_logged(const pb::Continuation& prepare, replica::LogIndex index);
-  void turn(Instant now);
+  // Call this after the waiting writes have been tried. True if they should be tried again at once.
+  bool turn(Instant now);
 
  private:
   // A key on which some write has lately had to wait.
   struct Contended {
     Instant forget_at;
-    // A writer that waits is tried in every turn. Until this turn it is taken to be waiting still.
-    uint64_t is_wanted_until_turn = 0;
     // The latest entry that would give it an exclusive pin. Until that has been applied the others
     // keep their places in the queue, since they could only be logged in vain.
     replica::LogIndex pinned_at{};
   };
 
+  Passage pass_pins(const pb::Continuation& write, const pb::Attempt* holder, Instant now);
+  Passage pass_claim(const pb::Continuation& claim, const pb::Attempt* holder) const;
+  bool is_kept_out(const pb::Continuation& prepare, const Reservations::Waiter& waiter) const;
+  Reservations::Keys keys_of(const pb::Continuation& write) const;
   Passage admit_step(const walk::StepView& step, bool makes_pin, const pb::Attempt* holder,
                      Instant now);
   bool has_expired_row(std::string_view key) const;
 
   const Leadership& leadership_;
   absl::btree_map<std::string, Contended, std::less<>> contended_;
-  uint64_t turns_ = 0;
+  Reservations reservations_;
   Instant next_sweep_{};
 };
 
