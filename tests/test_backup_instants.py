@@ -5,8 +5,8 @@ import itertools
 import time
 
 import pytest
-from harness import PATIENTLY, TIMEOUT_S, in_background
-from instants import following
+from harness import PATIENTLY, TIMEOUT_S, in_background, wait_until
+from instants import following, instants_in
 from spread import ROWS, SMALL_NODES, fill
 from test_bench import finish, start
 from test_python import roamtree
@@ -77,3 +77,22 @@ def test_no_backup_has_a_write_without_those_before_it(new_cluster, tmp_path):
             links = sorted(int(link) for _, each, link in rows if int(each) == chain)
             assert links == list(range(max(len(links), least))), (path, flags)
     assert min(acknowledged) > 100
+
+
+def test_a_dump_of_one_instant_judges_no_hold_by_another_groups_time(new_fleet, tmp_path):
+    """Only the server that leads group 0 follows a jump of the clocks at once."""
+    fleet = new_fleet()
+    fleet("insert", "hold", "alice", "--ttl", 1800, *PATIENTLY)
+
+    def has_group_0_jumped():
+        leader = fleet.at(fleet.await_health()["groups"][0]["leader"])
+        if "--clock-jump-wait" not in leader.flags:
+            leader.flags["--clock-jump-wait"] = 1
+            leader.stop()
+            leader.start()
+        return instants_in(fleet("backup", tmp_path / "file", *PATIENTLY).stderr)[0] > time.time() + 3000
+
+    for server in fleet.servers:
+        server.set_dials(wall_error_s=3600)
+    wait_until(has_group_0_jumped)
+    assert fleet("dump", "--at-one-instant", *PATIENTLY).stdout.startswith("hold\talice")

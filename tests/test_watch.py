@@ -110,8 +110,18 @@ def test_a_token_resumes_exactly(cluster, key):
     cluster("put", key, "missed")
     for bounds in within(key), ():
         with watching(cluster, *bounds, "--resume", first.token) as second:
-            assert second.batch() == []
-            assert second.until("put", key, "missed") == [("put", key, "missed")]
+            assert second.batch() == [("put", key, "missed")]
+
+
+@pytest.mark.parametrize("whole_instants", [False, True])
+def test_each_call_may_come_from_a_new_client(cluster, key, whole_instants):
+    with client_of(cluster) as index:
+        token = next(index.watch(prefix=key, whole_instants=whole_instants)).token
+    for value in b"held", b"sold":
+        with client_of(cluster) as index:
+            index.put(key, value)
+            changes, token, *_ = next(index.watch(resume=token, whole_instants=whole_instants))
+        assert [change.value for change in changes] == [value]
 
 
 def test_bad_input(cluster, spread, key):

@@ -12,13 +12,7 @@ namespace {
 // Longer runs of patches hold a hot key less often, and a restore has fewer to merge.
 const Bound kRunBytes{"bytes in a run of a backup's changes", 32 << 20, /*least=*/1};
 constexpr size_t kMostHeldBytes = size_t{512} << 20;
-// The cluster may rest for seconds between two marks, and a call that is given up wastes one.
-constexpr Duration kExtraPatience = 4s;
 constexpr Duration kReadingInterval = 100ms;
-
-Duration patience_of(const client::Engine& engine) {
-  return engine.settings().options.timeout + kExtraPatience;
-}
 
 }  // namespace
 
@@ -29,7 +23,7 @@ Capture::Capture(client::Engine& engine, client::StreamPlace from, std::optional
               {.with_rows = true,
                .with_retimes = true,
                .interval = kReadingInterval,
-               .timeout = patience_of(engine)},
+               .timeout = client::timeout_for_marks(engine)},
               *this) {}
 
 void Capture::began(const KeyRanges& keys, uint64_t /*last_mark*/, std::string_view packed_rows) {
@@ -48,8 +42,8 @@ void Capture::changed(std::span<const walk::Change> changes) {
   if (!kRunBytes.is_reached_by(changes_.bytes() - held_bytes_)) return;
   if (attempt_ == nullptr) {
     store_changes(kEveryLabel);
-  } else if (attempt_->mark.number != 0) {
-    store_changes(attempt_->mark.number);
+  } else if (attempt_->instant.mark().number != 0) {
+    store_changes(attempt_->instant.mark().number);
   }
 }
 
@@ -64,27 +58,19 @@ void Capture::progressed() {
   if (attempt_ == nullptr) {
     const bool has_rows = !is_scanning() || planted(Bug::kMarkBeforeScanEnds);
     if (has_rows && engine_.timers().now() >= next_attempt_at_) take_mark();
-  } else if (attempt_->mark.number != 0 && attempt_->awaited_dates == 0 &&
-             reader_.complete_mark() >= attempt_->mark.number) {
-    find_used_dates();
+    return;
   }
+  const std::optional<Result> result = attempt_->instant.advance();
+  if (!result || attempt_->awaited_dates != 0) return;
+  if (result->ok()) return find_used_dates();
+  attempt_.reset();
+  failed({.outcome = result->outcome, .message = "No instant could be taken: " + result->message});
 }
 
 void Capture::take_mark() {
-  attempt_ = std::make_shared<Attempt>();
+  attempt_ = std::make_shared<Attempt>(engine_, reader_, [this] { progressed(); });
   progress_.attempts++;
   next_attempt_at_ = engine_.timers().now() + period_.value_or(0s);
-  const auto done = [this, attempt = std::weak_ptr(attempt_)](const client::TakenMark& mark) {
-    if (attempt.expired()) return;
-    if (mark.number == 0) {
-      attempt_.reset();
-      return failed(
-          {.outcome = Outcome::kRefused, .message = "No instant could be taken: " + mark.problem});
-    }
-    attempt_->mark = mark;
-    progressed();
-  };
-  engine_.take_mark(patience_of(engine_), done);
 }
 
 // One key stands for each leg. Its owner has all the dates that the leg's group had after the mark,
@@ -105,7 +91,8 @@ void Capture::find_used_dates() {
       if (leg.keys.empty()) continue;
       attempt_->awaited_dates++;
       const std::string& key = leg.keys.front().low;
-      engine_.start(client::used_dates_call({key, successor_of(key)}, done), patience_of(engine_));
+      engine_.start(client::used_dates_call({key, successor_of(key)}, done),
+                    client::timeout_for_marks(engine_));
     }
   }
 }
@@ -113,10 +100,13 @@ void Capture::find_used_dates() {
 void Capture::reach_instant() {
   RT_REACHED("backup: an instant was reached");
   const std::shared_ptr<Attempt> attempt = std::move(attempt_);
-  store_changes(attempt->mark.number);
+  const client::TakenMark& mark = attempt->instant.mark();
+  store_changes(mark.number);
+  reader_.set_last_instant({mark.number, mark.run});
   pb::BackupInstant instant;
-  instant.set_time_ms(attempt->mark.time_ms);
-  instant.set_mark(attempt->mark.number);
+  instant.set_time_ms(mark.time_ms);
+  instant.set_mark(mark.number);
+  instant.set_after_rollback(mark.is_after_rollback);
   instant.set_era(raw(engine_.era()));
   attempt->used_dates.save(*instant.mutable_used_dates());
   std::vector<pb::Patch> later;

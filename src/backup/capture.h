@@ -9,7 +9,7 @@
 //
 // To follow the index, it repeats 2 and 3. If some keys fall behind the stream, they are scanned
 // again, and the mark is given up, since their new rows may be later. So is a mark for which too
-// much has been held back.
+// much has been held back. Each instant says whether the cluster has lost the one before.
 //
 // A capture belongs to its engine's thread, and does no I/O, so the simulator runs the same code.
 #pragma once
@@ -19,7 +19,7 @@
 #include <vector>
 
 #include "backup/change_buffer.h"
-#include "client/change_reader.h"
+#include "client/instant_attempt.h"
 #include "group/date_set.h"
 
 namespace roamtree::backup {
@@ -53,7 +53,10 @@ class Capture final : private client::ChangeReader::Listener {
  private:
   // One try at an instant. Its calls hold weak pointers to it.
   struct Attempt {
-    client::TakenMark mark;
+    Attempt(client::Engine& engine, client::ChangeReader& reader, std::function<void()> wake)
+        : instant(engine, reader, std::move(wake)) {}
+
+    client::InstantAttempt instant;
     group::DateSet used_dates;
     size_t awaited_dates = 0;
   };

@@ -118,8 +118,15 @@ inline constexpr FeatureLevel kOwedTime{5};
 // Groups log marks, which together make one instant of the index.
 inline constexpr FeatureLevel kMarks{6};
 
+// A mark says which history it is of, and leaves out the groups that have yet to be founded.
+inline constexpr FeatureLevel kMarkHistory{7};
+
 // Replicas keep the changes of the ranges that somebody has asked for.
 inline constexpr FeatureLevel kStreams{6};
+
+// A stream's cursors are keyed by a secret. It keeps more subscriptions apart, and leaves out the
+// holds that a move has not changed (group/change_stream.h).
+inline constexpr FeatureLevel kKeyedStreams{7};
 
 // A caller may have a range spread before its traffic comes (home/move/preparer.h).
 inline constexpr FeatureLevel kForecasts{6};

@@ -104,9 +104,9 @@ void dump_one_instant(const ClientOptions& options, const KeyRange& range) {
     write_instant(runner, range, [&](std::string_view bytes) { spool << bytes; });
   }
   CheckedBackup copy(std::move(spool));
-  const WallTime instant = from_unix_ms(copy.instant().time_ms());
+  // Only its own group can tell that a hold has ended, and the instant's time is group 0's.
   for (const RowSource next_row = copy.rows(range); const std::optional<Row> row = next_row();) {
-    if (row->expires_at.value_or(WallTime::max()) > instant) print(format_row_with_expiry(*row));
+    print(format_row_with_expiry(*row));
   }
 }
 

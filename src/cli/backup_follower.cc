@@ -154,9 +154,10 @@ class Follower {
   }
 
   void store(pb::BackupInstant instant) {
-    // Marks are numbered anew if all the servers have been started from old disks.
+    // An instant of release 0.7.0 names its mark only by the number.
     const bool went_back =
-        last_.mark() != 0 && (instant.era() != last_.era() || instant.mark() <= last_.mark());
+        instant.after_rollback() ||
+        (last_.mark() != 0 && (instant.era() != last_.era() || instant.mark() <= last_.mark()));
     instant.set_rollbacks(last_.rollbacks() + (went_back ? 1 : 0));
     count(file_->finish(instant));
     if (went_back) {

@@ -60,10 +60,9 @@ void watch(Client& client, const WatchRequest& request) {
                        .resume = request.resume ? token_in(*request.resume) : "",
                        .with_rows = request.with_rows};
   Instant next_token_at{};
-  for (bool is_resuming = request.resume.has_value();;) {
+  for (bool is_resuming = request.resume.has_value();; is_resuming = false) {
     Watched watched = client.watch(options);
     if (!watched.result.ok()) throw failure_of(watched.result, is_resuming);
-    is_resuming &= watched.token == options.resume;
     std::string text;
     for (const KeyChange& change : watched.changes) append_line(text, change);
     const Instant now = std::chrono::steady_clock::now();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probes.h"
+#include "proto/stream.pb.h"
 #include "tree/rows.h"
 #include "walk/operation.h"
 #include "walk/travel.h"
@@ -122,6 +123,10 @@ bool AbandonedWrites::meets(pb::Continuation& attempt) {
     keys = rows_touched(attempt);
   } else if (attempt.has_count()) {
     keys = {{attempt.key(), attempt.count().bound()}};
+  } else if (attempt.has_read_changes()) {
+    pb::ChangeRequest request;
+    request.ParseFromString(attempt.read_changes());
+    if (request.with_rows()) keys = {{attempt.key(), request.bound()}};
   } else if (traits.heading != walk::Heading::kOther) {
     const bool has_one_key = traits.reach == walk::Reach::kOneKey;
     keys = {{attempt.key(), has_one_key ? successor_of(attempt.key()) : ""}};

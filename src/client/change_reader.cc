@@ -127,12 +127,20 @@ void ChangeReader::pause(bool is_paused) {
   tick();
 }
 
+void ChangeReader::hold_changes(bool holds) {
+  if (std::exchange(holds_changes_, holds) && !holds && !has_read_to_end_since(0)) read_all();
+}
+
+void ChangeReader::await_mark(uint64_t mark) {
+  awaited_mark_ = mark;
+  awaited_since_ = requests_;
+  read_all();
+}
+
 void ChangeReader::tick() {
   if (is_paused_ || is_tick_set_) return;
   begin_more();
-  std::vector<GroupId> groups = std::exchange(refused_, {});
-  for (const auto& [group, legs] : place_.legs()) groups.push_back(group);
-  for (const GroupId group : groups) read(group);
+  read_all();
   is_tick_set_ = true;
   Timers& timers = engine_.timers();
   timers.at(timers.now() + options_.interval, [this, alive = std::weak_ptr(alive_)] {
@@ -166,10 +174,11 @@ bool ChangeReader::begin_at(const std::string& key, const std::string& high) {
   // Without rows, one answer covers all that the group has of the range.
   request.set_bound(options_.with_rows ? high : place_.range().high);
   request.set_with_rows(options_.with_rows);
-  const auto done = [this, likely](const Result& result, const pb::ChangeBatch& batch) {
+  const auto done = [this, likely, number = ++requests_](const Result& result,
+                                                         const pb::ChangeBatch& batch) {
     beginning_.erase(likely);
     if (result.outcome != Outcome::kDone) return listener_.failed(result);
-    take_beginning(batch);
+    take_beginning(number, batch);
     listener_.progressed();
     begin_more();
   };
@@ -180,12 +189,14 @@ bool ChangeReader::begin_at(const std::string& key, const std::string& high) {
 }
 
 // Some of its keys may have begun meanwhile, by another answer.
-void ChangeReader::take_beginning(const pb::ChangeBatch& batch) {
+void ChangeReader::take_beginning(uint64_t request, const pb::ChangeBatch& batch) {
   const KeyRanges offered = routing::to_ranges(batch.ranges());
   const KeyRanges keys = intersection_of(offered, place_.unbegun());
   if (keys.empty()) return;
-  place_.begin(GroupId{batch.group()},
-               {.keys = keys, .cursor = batch.cursor(), .is_settled = batch.is_settled()});
+  place_.begin(GroupId{batch.group()}, {.keys = keys,
+                                        .cursor = batch.cursor(),
+                                        .ended_by = request,
+                                        .is_settled = batch.is_settled()});
   if (keys == offered) return listener_.began(keys, batch.last_mark(), batch.rows());
   std::string packed;
   tree::RowWriter writer(packed);
@@ -193,6 +204,12 @@ void ChangeReader::take_beginning(const pb::ChangeBatch& batch) {
     if (contains_key(keys, row->key)) writer.add(*row);
   }
   listener_.began(keys, batch.last_mark(), packed);
+}
+
+void ChangeReader::read_all() {
+  std::vector<GroupId> groups = std::exchange(refused_, {});
+  for (const auto& [group, legs] : place_.legs()) groups.push_back(group);
+  for (const GroupId group : groups) read(group);
 }
 
 void ChangeReader::read(GroupId group) {
@@ -215,14 +232,15 @@ void ChangeReader::read(GroupId group) {
   request.set_with_previous(options_.with_previous);
   request.set_with_retimes(options_.with_retimes);
   reading_.insert(group);
-  engine_.start(std::make_unique<ChangeCall>(
-                    group, keys.low, request, engine_.directory(), alive_,
-                    std::bind_front(&ChangeReader::take_answer, this, group, std::ref(*next.leg)),
-                    failures_[group]),
-                options_.timeout);
+  engine_.start(
+      std::make_unique<ChangeCall>(group, keys.low, request, engine_.directory(), alive_,
+                                   std::bind_front(&ChangeReader::take_answer, this, ++requests_,
+                                                   group, std::ref(*next.leg)),
+                                   failures_[group]),
+      options_.timeout);
 }
 
-void ChangeReader::take_answer(GroupId group, Leg& leg, const Result& result,
+void ChangeReader::take_answer(uint64_t request, GroupId group, Leg& leg, const Result& result,
                                const pb::ChangeBatch& batch) {
   with_more_.erase(group);
   if (result.outcome != Outcome::kDone && result.outcome != Outcome::kNo) {
@@ -238,6 +256,8 @@ void ChangeReader::take_answer(GroupId group, Leg& leg, const Result& result,
     fall_behind(leg, KeyRanges(leg.keys));
   } else {
     take_changes(group, leg, batch, to_ask);
+    if (batch.is_at_end()) leg.ended_by = request;
+    if (batch.complete_mark() >= awaited_mark_) leg.completed_by = request;
   }
   if (was_unchecked || (!batch.is_at_end() && !holds_changes_)) to_ask.insert(group);
   reading_.erase(group);
@@ -277,7 +297,6 @@ void ChangeReader::take_changes(GroupId group, Leg& leg, const pb::ChangeBatch& 
   }
   give_changes();
   leg.cursor = batch.cursor();
-  leg.complete_mark = std::max(leg.complete_mark, batch.complete_mark());
   leg.is_settled = batch.is_settled();
 }
 

@@ -75,8 +75,18 @@ class ChangeReader {
   // Whether all the keys have begun, with their rows if those are wanted, and each leg that the
   // reader was made with has been found.
   bool is_in_force() const { return place_.unbegun().empty() && unchecked_legs_ == 0; }
-  // Every change with a label up to this has been given, since its key last began.
-  uint64_t complete_mark() const { return place_.complete_mark(); }
+  // How many requests it has made, and whether later ones than those have read every leg to its
+  // end.
+  uint64_t requests() const { return requests_; }
+  bool has_read_to_end_since(uint64_t requests) const {
+    return place_.are_all_after(&Leg::ended_by, requests);
+  }
+  // The mark has just been taken. Only requests from now on can show that it is complete, since the
+  // answers to earlier ones may be of a history in which another mark had its number.
+  void await_mark(uint64_t mark);
+  // Every change with a label up to that mark has been given, since its key last began.
+  bool is_mark_complete() const { return place_.are_all_after(&Leg::completed_by, awaited_since_); }
+  void set_last_instant(MarkId mark) { place_.set_last_instant(mark); }
   // Whether the changes so far are known to make up one instant. With no mark, that can be known
   // only of a range that lies in one group.
   bool is_at_one_instant() const;
@@ -88,16 +98,18 @@ class ChangeReader {
   // While it is paused, the reader asks nothing. One answer from each group may still come.
   void pause(bool is_paused);
   // While changes are held, keys still begin, and their subscriptions are renewed.
-  void hold_changes(bool holds) { holds_changes_ = holds; }
+  void hold_changes(bool holds);
 
  private:
   void tick();
   void begin_more();
   // Returns false if no more may be begun at once.
   bool begin_at(const std::string& key, const std::string& high);
-  void take_beginning(const pb::ChangeBatch& batch);
+  void take_beginning(uint64_t request, const pb::ChangeBatch& batch);
+  void read_all();
   void read(GroupId group);
-  void take_answer(GroupId group, Leg& leg, const Result& result, const pb::ChangeBatch& batch);
+  void take_answer(uint64_t request, GroupId group, Leg& leg, const Result& result,
+                   const pb::ChangeBatch& batch);
   // Adds to `targets` the groups to which keys have moved.
   void take_changes(GroupId group, Leg& leg, const pb::ChangeBatch& batch,
                     std::set<GroupId>& targets);
@@ -109,6 +121,10 @@ class ChangeReader {
   Listener& listener_;
   StreamPlace place_;
   size_t unchecked_legs_ = 0;
+  uint64_t requests_ = 0;
+  // The mark that was last awaited, and how many requests had been made by then.
+  uint64_t awaited_mark_ = 0;
+  uint64_t awaited_since_ = 0;
   bool is_paused_ = false;
   bool holds_changes_ = false;
   bool is_tick_set_ = false;

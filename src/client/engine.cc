@@ -18,10 +18,15 @@ walk::WalkerSettings walker_settings(const EngineSettings& settings) {
   return walker;
 }
 
+EngineSettings with_bounded_timeout(EngineSettings settings) {
+  settings.options.timeout = std::min<Duration>(settings.options.timeout, kLongestTimeout);
+  return settings;
+}
+
 }  // namespace
 
 Engine::Engine(EngineSettings settings, Network& network, const Clock& clock, Random& random)
-    : settings_(std::move(settings)),
+    : settings_(with_bounded_timeout(std::move(settings))),
       clock_(clock),
       random_(random),
       transport_(network, clock, PeerId{random.nonzero()}),

@@ -162,8 +162,11 @@ class Engine final : public Process, private walk::Caller {
   }
   // Every later attempt at a write has this fence (cli/standby.h).
   void set_fence(uint64_t fence) { fence_ = fence; }
-  void take_mark(Duration timeout, MarkTaker::Callback done) {
-    mark_taker_.take(timeout, std::move(done));
+  void take_mark(Duration timeout, MarkTaker::Callback done, MarkId earlier = {}) {
+    mark_taker_.take(timeout, std::move(done), earlier);
+  }
+  void confirm_mark(MarkId mark, Duration timeout, std::function<void(std::string)> done) {
+    mark_taker_.confirm(mark, timeout, std::move(done));
   }
 
   // For work that is made of many calls, such as a ChangeReader.

@@ -44,7 +44,8 @@ void Engine::draw_names() {
 
 void Engine::start(std::unique_ptr<Call> call, Timeout timeout) {
   PendingCall& pending = pending_calls_.add(std::move(call));
-  pending.timeout = std::min<Duration>(timeout.value_or(settings_.options.timeout), 24h * 365);
+  pending.timeout =
+      std::min<Duration>(timeout.value_or(settings_.options.timeout), kLongestTimeout);
   pending.started_at = clock_.now();
   pending.deadline = pending.started_at + pending.timeout;
   starting_.push_back(pending.serial);

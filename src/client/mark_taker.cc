@@ -14,14 +14,35 @@ namespace {
 constexpr Duration kRepeatInterval = 200ms;
 constexpr Duration kPollInterval = 50ms;
 
+// Of a mark from below kMarkHistory, only the number can be compared.
+bool lacks(const pb::MarkAnswer& answer, MarkId earlier) {
+  return earlier.run != 0 ? !answer.has_earlier() : answer.record().last_counted() < earlier.number;
+}
+
 }  // namespace
 
-void MarkTaker::take(Duration timeout, Callback done) {
+MarkTaker::Call& MarkTaker::ask_about(MarkId earlier, Duration timeout) {
   Call& call = calls_[random_.nonzero()] = {.deadline = clock_.now() + timeout};
-  call.take = [done](const pb::MarkRecord& record, pb::MarkQuery& query) {
-    if (!query.has_wanted_after()) query.set_wanted_after(record.last_begun());
+  // A server below kMarkHistory would close the link.
+  if (earlier.run == 0) return call;
+  call.query.mutable_earlier()->set_number(earlier.number);
+  call.query.mutable_earlier()->set_run(earlier.run);
+  return call;
+}
+
+void MarkTaker::take(Duration timeout, Callback done, MarkId earlier) {
+  Call& call = ask_about(earlier, timeout);
+  call.take = [done, earlier](const pb::MarkAnswer& answer, pb::MarkQuery& query) {
+    const pb::MarkRecord& record = answer.record();
+    // The number falls if the cluster goes back during the call.
+    if (!query.has_wanted_after() || record.last_begun() < query.wanted_after()) {
+      query.set_wanted_after(record.last_begun());
+    }
     if (record.last_counted() <= query.wanted_after()) return false;
-    done({.number = record.last_counted(), .time_ms = record.time_ms()});
+    done({.number = record.last_counted(),
+          .time_ms = record.time_ms(),
+          .run = record.run(),
+          .is_after_rollback = lacks(answer, earlier) || query.wanted_after() < earlier.number});
     return true;
   };
   call.fail = [done = std::move(done)](std::string problem) {
@@ -29,12 +50,21 @@ void MarkTaker::take(Duration timeout, Callback done) {
   };
 }
 
+void MarkTaker::confirm(MarkId mark, Duration timeout, std::function<void(std::string)> done) {
+  Call& call = ask_about(mark, timeout);
+  call.take = [done, mark](const pb::MarkAnswer& answer, const pb::MarkQuery& /*query*/) {
+    done(lacks(answer, mark) ? "The cluster went back to old disks meanwhile." : "");
+    return true;
+  };
+  call.fail = std::move(done);
+}
+
 void MarkTaker::change_standby(pb::StandbyChange change, Duration timeout, Client::Callback done) {
   Call& call = calls_[random_.nonzero()] = {.deadline = clock_.now() + timeout};
   const bool changes = serialize(change.from()) != serialize(change.to());
   if (changes) *call.query.mutable_standby_change() = std::move(change);
-  call.take = [done, changes](const pb::MarkRecord& record, const pb::MarkQuery& query) {
-    const std::string found = serialize(record.standby());
+  call.take = [done, changes](const pb::MarkAnswer& answer, const pb::MarkQuery& query) {
+    const std::string found = serialize(answer.record().standby());
     if (changes && found == serialize(query.standby_change().from())) return false;
     done({.outcome = Outcome::kDone, .value = found.empty() ? std::nullopt : std::optional(found)});
     return true;
@@ -54,7 +84,7 @@ void MarkTaker::receive(PeerId from, const pb::MarkAnswer& answer) {
   call.lagging_groups.assign(answer.lagging_groups().begin(), answer.lagging_groups().end());
   const bool is_first = !call.query.has_wanted_after() && !call.query.has_standby_change();
   call.send_at = std::min(call.send_at, clock_.now() + (is_first ? 0s : kPollInterval));
-  if (call.take(answer.record(), call.query)) calls_.erase(found);
+  if (call.take(answer, call.query)) calls_.erase(found);
 }
 
 Instant MarkTaker::turn() {

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/random.h"
+#include "client/mark_id.h"
 #include "net/transport.h"
 #include "roamtree/client.h"
 #include "routing/directory.h"
@@ -26,6 +27,10 @@ struct TakenMark {
   // The cluster's time at the mark's instant.
   uint64_t time_ms = 0;
   std::string problem;
+  // As in pb::MarkId.
+  uint64_t run = 0;
+  // The call's `earlier` mark is not in the history that led to this one.
+  bool is_after_rollback = false;
 };
 
 class MarkTaker {
@@ -37,7 +42,10 @@ class MarkTaker {
       : clock_(clock), random_(random), transport_(transport), directory_(directory) {}
 
   // Gives a mark that counts, and whose instant is after this call.
-  void take(Duration timeout, Callback done);
+  void take(Duration timeout, Callback done, MarkId earlier);
+  // Checks that the cluster has not gone back to before the mark. Gives a sentence on why that
+  // could not be shown, or "".
+  void confirm(MarkId mark, Duration timeout, std::function<void(std::string problem)> done);
   // Makes the change, unless it is empty or does not apply. The result's value is then the bytes of
   // the cluster's pb::Standby, if it is one.
   void change_standby(pb::StandbyChange change, Duration timeout, Client::Callback done);
@@ -50,13 +58,14 @@ class MarkTaker {
     Instant deadline;
     pb::MarkQuery query;
     // Returns whether the call has ended. It may change the query.
-    std::function<bool(const pb::MarkRecord&, pb::MarkQuery&)> take;
+    std::function<bool(const pb::MarkAnswer&, pb::MarkQuery&)> take;
     std::function<void(std::string problem)> fail;
     Instant send_at{};
     bool is_unanswered = false;
     std::vector<uint32_t> lagging_groups;
   };
 
+  Call& ask_about(MarkId earlier, Duration timeout);
   void send(uint64_t nonce, Call& call);
   std::string problem_of(const Call& call) const;
 

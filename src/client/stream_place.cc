@@ -32,7 +32,11 @@ std::string StreamPlace::token(const TokenNotes& notes) const {
   pb::StreamToken token;
   token.set_cluster(notes.cluster);
   token.set_given_mark(notes.given_mark);
+  token.set_given_sum(notes.given_sum);
   token.set_with_rows(notes.with_rows);
+  token.set_is_instant(notes.is_instant);
+  token.set_last_mark(last_instant_.number);
+  token.set_last_run(last_instant_.run);
   token.set_low(range_.low);
   token.set_high(range_.high);
   std::vector<std::pair<std::string_view, uint32_t>> parts;
@@ -42,7 +46,6 @@ std::string StreamPlace::token(const TokenNotes& notes) const {
       pb::StreamToken::Leg& saved = *token.add_legs();
       saved.set_group(raw(group));
       *saved.mutable_cursor() = leg.cursor;
-      saved.set_complete_mark(leg.complete_mark);
       for (const KeyRange& keys : leg.keys) parts.emplace_back(keys.low, token.legs_size());
     }
   }
@@ -82,15 +85,19 @@ std::optional<ParsedToken> StreamPlace::parse(std::string_view token) {
   }
   StreamPlace place({saved.low(), saved.high()});
   place.unbegun_ = std::move(keys[0]);
+  place.last_instant_ = {saved.last_mark(), saved.last_run()};
   for (int index = 0; index < saved.legs_size(); index++) {
     const pb::StreamToken::Leg& leg = saved.legs(index);
     if (keys[index + 1].empty() || GroupId{leg.group()} == kTopGroup) return std::nullopt;
-    place.legs_[GroupId{leg.group()}].push_back({.keys = std::move(keys[index + 1]),
-                                                 .cursor = leg.cursor(),
-                                                 .complete_mark = leg.complete_mark(),
-                                                 .is_unchecked = true});
+    place.legs_[GroupId{leg.group()}].push_back(
+        {.keys = std::move(keys[index + 1]), .cursor = leg.cursor(), .is_unchecked = true});
   }
-  return ParsedToken{std::move(place), {saved.cluster(), saved.given_mark(), saved.with_rows()}};
+  return ParsedToken{std::move(place),
+                     {.cluster = saved.cluster(),
+                      .given_mark = saved.given_mark(),
+                      .given_sum = saved.given_sum(),
+                      .with_rows = saved.with_rows(),
+                      .is_instant = saved.is_instant()}};
 }
 
 KeyRange StreamPlace::span_in(GroupId group) const {
@@ -103,12 +110,13 @@ KeyRange StreamPlace::span_in(GroupId group) const {
   return span;
 }
 
-uint64_t StreamPlace::complete_mark() const {
-  uint64_t least = unbegun_.empty() ? UINT64_MAX : 0;
+bool StreamPlace::are_all_after(uint64_t Leg::*number, uint64_t request) const {
   for (const auto& [group, legs] : legs_) {
-    for (const Leg& leg : legs) least = std::min(least, leg.complete_mark);
+    for (const Leg& leg : legs) {
+      if (leg.*number <= request) return false;
+    }
   }
-  return least;
+  return unbegun_.empty();
 }
 
 void StreamPlace::begin(GroupId group, Leg leg) {
@@ -124,8 +132,10 @@ void StreamPlace::forget(Leg& leg, const KeyRanges& keys) {
 void StreamPlace::hand_over(Leg& leg, KeyRanges keys, GroupId target,
                             const pb::StreamCursor& adoption) {
   leg.keys = difference_of(leg.keys, keys);
-  legs_[target].push_back(
-      {.keys = std::move(keys), .cursor = adoption, .complete_mark = leg.complete_mark});
+  legs_[target].push_back({.keys = std::move(keys),
+                           .cursor = adoption,
+                           .ended_by = leg.ended_by,
+                           .completed_by = leg.completed_by});
 }
 
 StreamPlace::Next StreamPlace::next_to_read(GroupId group) {
@@ -155,7 +165,8 @@ void StreamPlace::tidy(GroupId group) {
         *by_cursor.try_emplace({leg.cursor.offset(), leg.cursor.digest()}, &leg).first->second;
     if (&first == &leg) continue;
     first.keys = union_of(first.keys, std::exchange(leg.keys, {}));
-    first.complete_mark = std::min(first.complete_mark, leg.complete_mark);
+    first.ended_by = std::min(first.ended_by, leg.ended_by);
+    first.completed_by = std::min(first.completed_by, leg.completed_by);
     first.is_settled &= leg.is_settled;
   }
   legs.remove_if([](const Leg& leg) { return leg.keys.empty(); });

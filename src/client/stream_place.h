@@ -11,6 +11,7 @@
 
 #include "base/ids.h"
 #include "base/key_ranges.h"
+#include "client/mark_id.h"
 #include "proto/stream.pb.h"
 
 namespace roamtree::client {
@@ -18,8 +19,11 @@ namespace roamtree::client {
 struct Leg {
   KeyRanges keys;
   pb::StreamCursor cursor;
+  // A reader numbers its requests. These are the last that read this leg to its end, and the last
+  // that found the awaited mark complete. Neither is in a token, which may outlive that history.
+  uint64_t ended_by = 0;
+  uint64_t completed_by = 0;
   // As in pb::ChangeBatch.
-  uint64_t complete_mark = 0;
   bool is_settled = false;
   // It came from a token, and its group has not yet said that the cursor is good.
   bool is_unchecked = false;
@@ -29,7 +33,9 @@ struct Leg {
 struct TokenNotes {
   uint64_t cluster = 0;
   uint64_t given_mark = 0;
+  uint64_t given_sum = 0;
   bool with_rows = false;
+  bool is_instant = false;
 };
 
 struct ParsedToken;
@@ -51,8 +57,11 @@ class StreamPlace {
   const Legs& legs() const { return legs_; }
   // The least range that covers the keys of the group's legs. It must have some.
   KeyRange span_in(GroupId group) const;
-  // The least of all legs', or zero while some key has none.
-  uint64_t complete_mark() const;
+  // Whether every key has a leg, in which that number is above `request`.
+  bool are_all_after(uint64_t Leg::*number, uint64_t request) const;
+  // The mark of a backup's last instant, if it has had one.
+  MarkId last_instant() const { return last_instant_; }
+  void set_last_instant(MarkId mark) { last_instant_ = mark; }
 
   // The leg's keys must be unbegun.
   void begin(GroupId group, Leg leg);
@@ -74,6 +83,7 @@ class StreamPlace {
   KeyRange range_;
   KeyRanges unbegun_;
   Legs legs_;
+  MarkId last_instant_;
 };
 
 struct ParsedToken {

@@ -9,6 +9,9 @@
 
 namespace roamtree::client {
 
+// Longer timeouts are cut to this, so that no deadline overflows.
+inline constexpr Duration kLongestTimeout = 24h * 365;
+
 class Timers {
  public:
   explicit Timers(const Clock& clock) : clock_(clock) {}

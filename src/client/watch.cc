@@ -1,5 +1,7 @@
 #include "client/watch.h"
 
+#include <xxhash.h>
+
 #include <utility>
 
 #include "base/probes.h"
@@ -9,8 +11,6 @@ namespace {
 
 // A watch whose first rows take longer gives changes among them, so as not to fall behind.
 constexpr Duration kLongestWaitForRows = 10s;
-// A mark may have to wait this long for its turn (home/marks/mark_coordinator.h).
-constexpr Duration kLongestRestBetweenMarks = 3s;
 // Beyond this a token takes long to make, so a call waits a little for all the groups' answers.
 constexpr size_t kFewGroups = 16;
 // A watch that is behind reads on until it holds this much, so that it does not go at the pace of
@@ -31,6 +31,20 @@ size_t bytes_of(const KeyChange& change) {
          (change.previous ? change.previous->size() : 0);
 }
 
+// The sum over some changes is the same in any order, and however legs divide an erased range.
+uint64_t checksum_of(const walk::Change& change) {
+  const auto hash = [](std::string_view bytes, uint64_t seed) {
+    return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+  };
+  if (change.is_of_range()) {
+    const uint64_t high = change.high.empty() ? 0 : hash(change.high, change.label);
+    return hash(change.row.key, change.label) - high;
+  }
+  std::string packed;
+  walk::append_change(packed, change);
+  return hash(packed, 0);
+}
+
 }  // namespace
 
 Watch::Watch(Engine& engine, ParsedToken from, bool whole_instants, std::function<void()> wake)
@@ -40,6 +54,7 @@ Watch::Watch(Engine& engine, ParsedToken from, bool whole_instants, std::functio
       wake_(std::move(wake)),
       rows_come_first_until_(notes_.with_rows ? engine.timers().now() + kLongestWaitForRows
                                               : kNever),
+      begins_at_instant_(whole_instants && !notes_.with_rows && from.place.legs().empty()),
       reader_(engine, std::move(from.place),
               {.with_rows = notes_.with_rows,
                .with_previous = true,
@@ -60,34 +75,62 @@ std::optional<Watched> Watch::answer(bool has_waited_enough) {
   }
   if (!reader_.is_in_force()) {
     if (changes_.empty()) return std::nullopt;
-    return give(UINT64_MAX, reader_.place(), /*is_instant=*/false);
+    return give_all(/*is_instant=*/false);
+  }
+  // If each call resumed afresh and ended with the first changes to come, one busy group could keep
+  // another's from ever being shown.
+  if (!has_been_in_force_ && held_bytes_ < kBytesReadAhead && !reader_.has_read_to_end_since(0)) {
+    return std::nullopt;
   }
 
-  const bool is_instant = reader_.is_at_one_instant();
-  if (!whole_instants_ || is_instant || (changes_.empty() && !notes_.with_rows)) {
-    if (changes_.empty() && has_been_in_force_ && !has_waited_enough) return std::nullopt;
-    const bool awaits_more =
-        (has_been_in_force_ && reads_ahead()) ||
-        (reader_.place().legs().size() > kFewGroups && reader_.awaits_changes());
-    if (awaits_more && !has_waited_enough &&
-        engine_.timers().now() < given_at_ + 2 * engine_.settings().watch_interval) {
-      return std::nullopt;
-    }
-    return give(UINT64_MAX, reader_.place(), is_instant || whole_instants_);
+  const bool is_instant = reader_.is_at_one_instant() || (notes_.is_instant && changes_.empty());
+  // A deposed home may lack changes that were given, so only a mark can show that they are lost.
+  const bool misses_given = notes_.given_mark != 0 && reader_.has_read_to_end_since(0);
+  if ((whole_instants_ && !is_instant) || misses_given) return answer_at_mark();
+  next_mark_.reset();
+  if (!is_due(has_waited_enough)) return std::nullopt;
+  return give_all(is_instant);
+}
+
+bool Watch::is_due(bool has_waited_enough) const {
+  if (changes_.empty()) {
+    return (has_waited_enough || !has_been_in_force_) &&
+           reader_.has_read_to_end_since(called_after_);
   }
-  if (next_mark_ == nullptr) take_mark();
-  if (next_mark_->number != 0 && reader_.complete_mark() >= next_mark_->number) {
-    RT_REACHED("stream: a watcher was given the changes up to a mark");
-    notes_.given_mark = next_mark_->number;
-    return give(notes_.given_mark, next_mark_->asked_at, /*is_instant=*/true);
+  const bool awaits_more =
+      reads_ahead() || (reader_.place().legs().size() > kFewGroups && reader_.awaits_changes());
+  return !awaits_more || has_waited_enough ||
+         engine_.timers().now() >= given_at_ + 2 * engine_.settings().watch_interval;
+}
+
+std::optional<Watched> Watch::answer_at_mark() {
+  if (next_mark_ == nullptr) next_mark_ = std::make_unique<NextMark>(engine_, reader_, wake_);
+  std::optional<Result> result = next_mark_->attempt.advance();
+  if (!result) {
+    if (!holds_too_much()) return std::nullopt;
+    return Watched{{.outcome = Outcome::kRefused,
+                    .message = "No instant was reached; see `roamtree status`, and try again."}};
   }
-  if (!holds_too_much()) return std::nullopt;
-  return Watched{{.outcome = Outcome::kRefused,
-                  .message = "No instant was reached; see `roamtree status`, and try again."}};
+  const std::unique_ptr<NextMark> ended = std::move(next_mark_);
+  if (!result->ok()) return Watched{.result = std::move(*result)};
+  const uint64_t mark = ended->attempt.mark().number;
+  if (notes_.given_sum != 0 || mark <= notes_.given_mark) return Watched{{.outcome = Outcome::kNo}};
+
+  RT_REACHED("stream: a watcher was given the changes up to a mark");
+  notes_.given_mark = 0;
+  Watched watched = give(mark, /*is_instant=*/true);
+  TokenNotes notes = notes_;
+  for (const auto& [label, sum] : ended->sums) {
+    if (label <= mark) notes.given_sum += sum;
+  }
+  if (notes.given_sum != 0) notes.given_mark = mark;
+  watched.token = ended->asked_at.token(notes);
+  return watched;
 }
 
 void Watch::pause(bool is_paused) {
   is_paused_ = is_paused;
+  if (!is_paused && !std::exchange(has_been_called_, true)) called_after_ = reader_.requests();
   reader_.pause(is_paused && !reads_ahead());
 }
 
@@ -97,25 +140,19 @@ bool Watch::reads_ahead() const {
 
 bool Watch::holds_too_much() const { return held_bytes_ > kMostHeldBytes; }
 
-void Watch::take_mark() {
-  next_mark_ = std::make_shared<NextMark>(NextMark{reader_.place()});
-  engine_.take_mark(engine_.settings().options.timeout + kLongestRestBetweenMarks,
-                    [this, wanted = std::weak_ptr(next_mark_)](const TakenMark& mark) {
-                      if (wanted.expired()) return;
-                      next_mark_->number = mark.number;
-                      if (mark.number != 0) return wake_();
-                      next_mark_.reset();
-                      failed({.outcome = Outcome::kRefused, .message = mark.problem});
-                    });
+Watched Watch::give_all(bool is_instant) {
+  Watched watched = give(UINT64_MAX, is_instant);
+  watched.token = reader_.place().token(notes_);
+  return watched;
 }
 
-Watched Watch::give(uint64_t last_label, const StreamPlace& place, bool is_instant) {
+Watched Watch::give(uint64_t last_label, bool is_instant) {
   Watched watched{.in_force = reader_.is_in_force(), .is_instant = is_instant};
   notes_.with_rows &= !watched.in_force;
-  watched.token = place.token(notes_);
+  notes_.is_instant = is_instant;
   has_been_in_force_ = watched.in_force;
   given_at_ = engine_.timers().now();
-  next_mark_.reset();
+  has_been_called_ = false;
 
   std::vector<KeyChange> changes = std::exchange(changes_, {});
   const std::vector<uint64_t> labels = std::exchange(labels_, {});
@@ -128,6 +165,7 @@ Watched Watch::give(uint64_t last_label, const StreamPlace& place, bool is_insta
     labels_.push_back(labels[index]);
     held_bytes_ += bytes_of(changes_.back());
   }
+  if (std::exchange(begins_at_instant_, false)) watched.changes.clear();
   return watched;
 }
 
@@ -139,7 +177,13 @@ void Watch::began(const KeyRanges& /*keys*/, uint64_t /*last_mark*/, std::string
 
 void Watch::changed(std::span<const walk::Change> changes) {
   for (const walk::Change& change : changes) {
-    if (change.label > notes_.given_mark) gather(change);
+    if (next_mark_ != nullptr) next_mark_->sums[change.label] += checksum_of(change);
+    if (change.label > notes_.given_mark) {
+      gather(change);
+    } else if (notes_.given_sum != 0) {
+      notes_.given_sum -= checksum_of(change);
+      if (notes_.given_sum == 0) notes_.given_mark = 0;
+    }
   }
 }
 

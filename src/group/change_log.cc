@@ -11,9 +11,12 @@ namespace roamtree::group {
 namespace {
 
 // Several seconds of the busiest group's writes. docs/watching.md states it.
-const Bound kMostBytes{"bytes of changes that a replica keeps", 16 << 20, /*least=*/16 << 10};
+constexpr size_t kUsualMostBytes = 16 << 20;
+const Bound kMostBytes{"bytes of changes that a replica keeps", kUsualMostBytes,
+                       /*least=*/16 << 10};
 // Records are dropped a block at a time.
 constexpr size_t kBlocks = 256;
+static_assert(kUsualMostBytes / kBlocks - 1 <= UINT16_MAX);
 
 struct [[gnu::packed]] Header {
   uint64_t digest = 0;
@@ -34,14 +37,15 @@ std::deque<ChangeLog::Block>::const_iterator ChangeLog::block_at(uint64_t offset
   return std::prev(std::ranges::upper_bound(blocks_, offset, {}, &Block::offset));
 }
 
-bool ChangeLog::has(Cursor cursor) const {
-  if (cursor.offset < first_offset() || cursor.offset >= end_.offset) return cursor == end_;
-  const Block& block = *block_at(cursor.offset);
-  const std::string_view rest = std::string_view(block.bytes).substr(cursor.offset - block.offset);
-  return rest.size() >= sizeof(Header) && header_of(rest).digest == cursor.digest;
+std::optional<Cursor> ChangeLog::cursor_at(uint64_t offset) const {
+  if (offset == end_.offset) return end_;
+  if (offset < first_offset() || offset > end_.offset) return std::nullopt;
+  const Block& block = *block_at(offset);
+  const uint64_t start = offset - block.offset;
+  if (!std::ranges::binary_search(block.starts, start)) return std::nullopt;
+  return Cursor{offset, header_of(std::string_view(block.bytes).substr(start)).digest};
 }
 
-// A made-up cursor can point into a record, so no size is trusted.
 Cursor ChangeLog::read(Cursor from,
                        absl::FunctionRef<bool(uint64_t, std::string_view)> take) const {
   if (from == end_) return end_;
@@ -73,6 +77,7 @@ void ChangeLog::append(std::string_view record) {
     blocks_.push_back({.offset = end_.offset});
     blocks_.back().bytes.reserve(std::max(block_bytes, size));
   }
+  blocks_.back().starts.push_back(static_cast<uint16_t>(blocks_.back().bytes.size()));
   blocks_.back().bytes.append(reinterpret_cast<const char*>(&header), sizeof header).append(record);
   end_ = {end_.offset + size, XXH3_64bits_withSeed(record.data(), record.size(), end_.digest)};
 }

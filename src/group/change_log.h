@@ -10,8 +10,10 @@
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace roamtree::group {
 
@@ -29,8 +31,9 @@ class ChangeLog {
   Cursor end() const { return end_; }
   uint64_t first_offset() const { return blocks_.empty() ? end_.offset : blocks_.front().offset; }
   size_t bytes() const { return end_.offset - first_offset(); }
-  // Any cursor may be asked about.
-  bool has(Cursor cursor) const;
+  // Any offset may be asked about. There is a cursor only where a record begins, and at the end.
+  std::optional<Cursor> cursor_at(uint64_t offset) const;
+  bool has(Cursor cursor) const { return cursor_at(cursor.offset) == cursor; }
   // Shows each record from a cursor that the log has, with its offset, until `take` returns false.
   // Returns the cursor before the record that was not taken, or the end.
   Cursor read(Cursor from, absl::FunctionRef<bool(uint64_t, std::string_view)> take) const;
@@ -45,6 +48,8 @@ class ChangeLog {
   struct Block {
     uint64_t offset = 0;
     std::string bytes;
+    // Where each header is in those.
+    std::vector<uint16_t> starts;
   };
 
   std::deque<Block>::const_iterator block_at(uint64_t offset) const;

@@ -30,6 +30,14 @@ TEST(ChangeLog, HasNoCursorOfAnotherHistory) {
   EXPECT_FALSE(other.has(one.end()));
 }
 
+TEST(ChangeLog, HasNoCursorWithinARecord) {
+  ChangeLog log;
+  log.append(std::string(100, '\0'));
+  for (uint64_t offset = 1; offset < log.end().offset; offset++) {
+    EXPECT_FALSE(log.has({.offset = offset, .digest = 0})) << offset;
+  }
+}
+
 TEST(ChangeLog, AReplicaThatStartsLaterAgreesOnLaterCursors) {
   ChangeLog early;
   early.append("first");

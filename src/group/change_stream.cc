@@ -1,6 +1,11 @@
 #include "group/change_stream.h"
 
+#include <openssl/sha.h>
+
 #include <algorithm>
+#include <array>
+#include <cstring>
+#include <functional>
 #include <utility>
 
 #include "base/bound.h"
@@ -15,7 +20,12 @@ namespace {
 using Kind = walk::Change::Kind;
 
 // They are part of every checkpoint.
-const Bound kMostSubscribedRanges{"ranges that are subscribed to in a group", 512, /*least=*/1};
+const Bound kMostSubscribedBytes{"bytes of the ranges that are subscribed to in a group", 1 << 20,
+                                 /*least=*/256};
+// What a range counts besides its bounds. docs/watching.md states both.
+constexpr size_t kBytesPerRange = 128;
+// The limit below kKeyedStreams, beyond which all the ranges are joined into one.
+constexpr size_t kMostRangesOfOldLevels = 512;
 // Far more than a group adopts in the life of a token.
 constexpr size_t kMostAdoptionsKept = 16384;
 
@@ -35,21 +45,50 @@ walk::Change change_of_range(Kind kind, const KeyRange& range) {
   return {.kind = kind, .row = {.key = range.low}, .high = range.high};
 }
 
+// Fills the narrowest gaps between the ranges, until the set is within its bound. A gap is the
+// narrower the longer the prefix that its two ends share.
+void join_nearest(KeyRanges& set) {
+  size_t bytes = 0;
+  for (const KeyRange& range : set) bytes += kBytesPerRange + range.low.size() + range.high.size();
+  if (!kMostSubscribedBytes.is_exceeded_by(bytes)) return;
+  // The length of that prefix, and the index of the range after the gap.
+  std::vector<std::pair<ptrdiff_t, size_t>> gaps;
+  for (size_t index = 1; index < set.size(); index++) {
+    const std::string& low = set[index].low;
+    gaps.emplace_back(std::ranges::mismatch(low, set[index - 1].high).in1 - low.begin(), index);
+  }
+  std::ranges::sort(gaps, std::greater());
+  std::vector<bool> joins(set.size());
+  for (auto gap = gaps.begin(); gap != gaps.end() && bytes > kMostSubscribedBytes.value(); ++gap) {
+    joins[gap->second] = true;
+    bytes -= kBytesPerRange + set[gap->second - 1].high.size() + set[gap->second].low.size();
+  }
+  KeyRanges joined;
+  for (size_t index = 0; index < set.size(); index++) {
+    if (!joins[index]) joined.push_back({.low = std::move(set[index].low)});
+    joined.back().high = std::move(set[index].high);
+  }
+  set = std::move(joined);
+}
+
 }  // namespace
 
-void add_subscription(KeyRanges& set, const KeyRanges& added) {
+void add_subscription(KeyRanges& set, const KeyRanges& added, FeatureLevel level) {
   set = union_of(set, added);
-  if (kMostSubscribedRanges.is_exceeded_by(set.size())) set = {{set.front().low, set.back().high}};
+  if (level >= kKeyedStreams) return join_nearest(set);
+  if (set.size() > kMostRangesOfOldLevels) set = {{set.front().low, set.back().high}};
 }
 
 void ChangeStream::save(pb::SavedGroup& saved) const {
-  if (subscribed_.empty() && log_.end() == Cursor{}) return;
+  if (subscribed_.empty() && log_.end() == Cursor{} && secret_.empty()) return;
   pb::SavedGroup::Stream& stream = *saved.mutable_stream();
   *stream.mutable_subscribed() = routing::to_routes(subscribed_);
   *stream.mutable_renewed() = routing::to_routes(renewed_);
   stream.set_waited_ms(waited_ms_);
   stream.set_offset(log_.end().offset);
   stream.set_digest(log_.end().digest);
+  stream.set_secret(secret_);
+  stream.set_keyed_after(keyed_after_);
 }
 
 void ChangeStream::restore(const pb::SavedGroup& saved) {
@@ -58,6 +97,29 @@ void ChangeStream::restore(const pb::SavedGroup& saved) {
   waited_ms_ = saved.stream().waited_ms();
   restored_at_ = saved.stream().offset();
   log_ = ChangeLog({saved.stream().offset(), saved.stream().digest()});
+  secret_ = saved.stream().secret();
+  keyed_after_ = saved.stream().keyed_after();
+}
+
+void ChangeStream::take_secret(std::string_view secret) {
+  if (!secret_.empty() || secret.empty()) return;
+  secret_ = secret;
+  keyed_after_ = log_.end().offset;
+}
+
+Cursor ChangeStream::for_reader(Cursor cursor) const {
+  if (secret_.empty() || cursor.offset <= keyed_after_) return cursor;
+  std::string input = secret_;
+  input.append(reinterpret_cast<const char*>(&cursor), sizeof cursor);
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
+  SHA256(reinterpret_cast<const unsigned char*>(input.data()), input.size(), hash.data());
+  std::memcpy(&cursor.digest, hash.data(), sizeof cursor.digest);
+  return cursor;
+}
+
+std::optional<Cursor> ChangeStream::from_reader(Cursor cursor) const {
+  const std::optional<Cursor> found = log_.cursor_at(cursor.offset);
+  return found && for_reader(*found) == cursor ? found : std::nullopt;
 }
 
 bool ChangeStream::is_subscribed(const KeyRange& range) const { return covers(subscribed_, range); }
@@ -121,6 +183,10 @@ void ChangeStream::note(const tree::RowChange& change, const tree::Node* leaf) {
   const bool is_put = change.kind == tree::RowChange::Kind::kPut;
   if (is_put && !command_.kind) {
     record.kind = Kind::kRetime;
+    if (level_ >= kKeyedStreams && branches_.find({key})->sealed_for) {
+      const std::string next = successor_of(key);
+      return add({.kind = Kind::kDoubtfulRetime, .row = {.key = key}, .high = next});
+    }
     return add(record);
   }
   // A load has read these nodes, and has not yet replaced them.
@@ -167,8 +233,8 @@ void ChangeStream::subscribe(const pb::Command::Subscribe& command) {
 // found in a group that has been restored to before it.
 void ChangeStream::renew(const KeyRanges& ranges) {
   const KeyRanges before = subscribed_;
-  add_subscription(renewed_, ranges);
-  add_subscription(subscribed_, renewed_);
+  add_subscription(renewed_, ranges, level_);
+  add_subscription(subscribed_, renewed_, level_);
   for (const KeyRange& added : difference_of(subscribed_, before)) {
     walk::Change gap = change_of_range(Kind::kGap, added);
     gap.label = command_.now_ms;
@@ -200,6 +266,7 @@ void ChangeStream::note_adoption(GroupId source, const pb::Slice& slice, uint64_
   adoptions_.push_back({source, slice.number(), log_.end()});
   for (tree::RowReader rows(slice.rows()); const std::optional<tree::Row> row = rows.next();) {
     if (row->expiry == tree::kNoExpiry || !contains_key(ranges, row->key)) continue;
+    if (level_ >= kKeyedStreams && row->expiry > slice.retimed_until_ms()) continue;
     add({.kind = Kind::kRetime, .label = label, .row = *row});
   }
 }

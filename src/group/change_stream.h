@@ -15,6 +15,9 @@
 //     later change of it. A subscription that ends leaves such a gap, and so does a rescue.
 //  2. A slice carries the subscriptions to its keys. The source's stream says where they went,
 //     after their last change there, and the target remembers where in its own stream they came.
+//  3. A cursor tells its reader nothing of the records before it but their size. Those may be of
+//     keys that it has no right to, and a plain hash would let it test guesses at their values. So
+//     a reader gets each digest only hashed with a secret, which the group logs with level 7.
 #pragma once
 
 #include <deque>
@@ -22,6 +25,7 @@
 #include <string>
 #include <vector>
 
+#include "base/features.h"
 #include "base/key_ranges.h"
 #include "group/change_log.h"
 #include "group/owned_branches.h"
@@ -33,8 +37,8 @@ namespace roamtree::group {
 
 class ChangeStream final : public tree::RowObserver {
  public:
-  ChangeStream(tree::NodeSource& nodes, const OwnedBranches& branches)
-      : nodes_(nodes), branches_(branches) {}
+  ChangeStream(tree::NodeSource& nodes, const OwnedBranches& branches, const FeatureLevel& level)
+      : nodes_(nodes), branches_(branches), level_(level) {}
 
   void save(pb::SavedGroup& saved) const;
   void restore(const pb::SavedGroup& saved);
@@ -49,6 +53,10 @@ class ChangeStream final : public tree::RowObserver {
   uint64_t missed_until() const { return log_.first_offset() == restored_at_ ? restored_at_ : 0; }
   const ChangeLog& log() const { return log_; }
   void drop_oldest() { log_.drop_oldest(); }
+  // The form in which a reader gets a cursor of the log.
+  Cursor for_reader(Cursor cursor) const;
+  // The reverse, if this replica has that cursor. Safe on any input.
+  std::optional<Cursor> from_reader(Cursor cursor) const;
   // Where the group adopted a slice with subscriptions, if this replica still knows.
   std::optional<Cursor> find_adoption(GroupId source, uint64_t move) const;
   void export_to(pb::Slice& slice) const;
@@ -71,6 +79,7 @@ class ChangeStream final : public tree::RowObserver {
                     const KeyRange& range) override;
 
   // These are for commands that can no longer fail.
+  void take_secret(std::string_view secret);
   void subscribe(const pb::Command::Subscribe& command);
   void note_adoption(GroupId source, const pb::Slice& slice, uint64_t label);
   void note_moved_away(const KeyRange& range, GroupId target, uint64_t move);
@@ -90,6 +99,10 @@ class ChangeStream final : public tree::RowObserver {
 
   tree::NodeSource& nodes_;
   const OwnedBranches& branches_;
+  const FeatureLevel& level_;
+  // Cursors up to that offset keep the form in which tokens already have them.
+  std::string secret_;
+  uint64_t keyed_after_ = 0;
   KeyRanges subscribed_;
   // Those that have been asked for since the last review.
   KeyRanges renewed_;
@@ -103,7 +116,7 @@ class ChangeStream final : public tree::RowObserver {
   std::vector<uint32_t> gathered_sizes_;
 };
 
-// Adds a range to a set of subscriptions. One that has too many ranges is widened into one.
-void add_subscription(KeyRanges& set, const KeyRanges& added);
+// Adds a range to a set of subscriptions. If that grows too large, its nearest ranges are joined.
+void add_subscription(KeyRanges& set, const KeyRanges& added, FeatureLevel level);
 
 }  // namespace roamtree::group

@@ -201,6 +201,7 @@ bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply
       }
       return true;
     case pb::Command::kFeatureLevel:
+      stream_.take_secret(command.stream_secret());
       return raise_level(FeatureLevel{command.feature_level()});
     case pb::Command::kKeepTime:
       return keep_time(command.keep_time(), edit);
@@ -223,7 +224,7 @@ bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply
       }
       return true;
     case pb::Command::kMark:
-      marks_.apply(command.mark(), {may_be_marked(), directory_.last_group()});
+      marks_.apply(command.mark(), {may_be_marked(), directory_});
       return true;
     case pb::Command::kAudit:
     case pb::Command::BODY_NOT_SET:
@@ -250,6 +251,7 @@ bool Group::raise_level(FeatureLevel level) {
     }
     time_.begin_noting_dates(records);
   }
+  if (level >= kMarkHistory) marks_.begin_noting_cuts();
   level_ = std::max(level_, level);
   return true;
 }

@@ -184,7 +184,7 @@ class Group {
   pb::Restores unfinished_restores_;
   uint64_t fence_ = 0;
   bool is_closed_ = false;
-  ChangeStream stream_{nodes_, owned_branches_};
+  ChangeStream stream_{nodes_, owned_branches_, level_};
   // These are not part of the state.
   UntouchedSlices untouched_slices_;
   WriteApplier applier_{{.nodes = nodes_,

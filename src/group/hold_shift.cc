@@ -206,6 +206,7 @@ void shift_holds(pb::Slice& slice, int64_t by_ms, uint64_t owed_after_ms) {
       widen(*slice.mutable_doubt(), by_ms, static_cast<int64_t>(row->expiry));
     } else if (row->expiry != tree::kNoExpiry) {
       row->expiry = shifted(row->expiry, by_ms);
+      slice.set_retimed_until_ms(std::max(slice.retimed_until_ms(), row->expiry));
     }
     writer.add(*row);
   }

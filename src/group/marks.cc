@@ -6,6 +6,12 @@
 #include "base/serialize.h"
 
 namespace roamtree::group {
+namespace {
+
+// A run lasts as long as group 0's home does, and is listed only if it made a mark.
+constexpr int kMostRuns = 1024;
+
+}  // namespace
 
 void Marks::save(pb::SavedGroup& saved) const {
   if (state_.has_standing() || state_.has_record()) *saved.mutable_marks() = state_;
@@ -17,17 +23,19 @@ void Marks::apply(const pb::MarkStep& step, const Circumstances& circumstances) 
       if (step.mark() <= std::max(last(), standing().armed())) return;
       state_.mutable_standing()->set_armed(step.mark());
       state_.mutable_standing()->set_patience_ms(step.patience_ms());
+      if (standing().has_last_cut() && standing().last_cut() < step.last_counted()) {
+        state_.mutable_standing()->set_lost_cut(step.last_counted());
+      }
       return;
     case pb::MarkStep::CUT:
       return pass(step.mark(), circumstances.is_settled);
     case pb::MarkStep::BEGIN:
       if (step.mark() <= record().last_begun()) return;
       state_.mutable_record()->set_last_begun(step.mark());
-      state_.set_last_group(circumstances.last_group);
+      state_.set_last_group(circumstances.directory.last_group());
       return;
     case pb::MarkStep::END:
-      // A group that was added meanwhile was never armed, and may have been given keys.
-      if (circumstances.is_settled && circumstances.last_group == state_.last_group()) count(step);
+      if (circumstances.is_settled && covers_all_keys(step, circumstances.directory)) count(step);
       return;
     case pb::MarkStep::CHANGE_STANDBY:
       if (applies(step.standby_change())) {
@@ -49,6 +57,24 @@ void Marks::pass(uint64_t mark, bool may_cut) {
   standing.set_last(mark);
   standing.set_has_cut(may_cut && standing.armed() == mark);
   if (standing.armed() <= mark) standing.clear_armed();
+  if (standing.has_cut() && standing.has_last_cut()) standing.set_last_cut(mark);
+}
+
+void Marks::begin_noting_cuts() {
+  if (!standing().has_last_cut()) state_.mutable_standing()->set_last_cut(last());
+}
+
+bool may_hold_keys(const pb::Directory::Group& group) {
+  return GroupId{group.id()} == kFirstGroup ||
+         (GroupId{group.id()} != kTopGroup && group.founded());
+}
+
+// A group that was founded meanwhile was never armed, and may have been given keys.
+bool Marks::covers_all_keys(const pb::MarkStep& end, const pb::Directory& directory) const {
+  if (end.run() == 0) return directory.last_group() == state_.last_group();
+  return std::ranges::all_of(directory.groups(), [&](const pb::Directory::Group& group) {
+    return !may_hold_keys(group) || std::ranges::binary_search(end.groups(), group.id());
+  });
 }
 
 void Marks::count(const pb::MarkStep& end) {
@@ -56,6 +82,25 @@ void Marks::count(const pb::MarkStep& end) {
   RT_REACHED("marks: a mark counted");
   state_.mutable_record()->set_last_counted(end.mark());
   state_.mutable_record()->set_time_ms(end.time_ms());
+  if (end.run() == 0) return;
+  state_.mutable_record()->set_run(end.run());
+  *state_.mutable_counted_groups() = end.groups();
+  auto& history = *state_.mutable_history();
+  if (end.went_back()) history.Clear();
+  if (history.empty() || history.rbegin()->run() != end.run()) history.Add()->set_run(end.run());
+  history.rbegin()->set_number(end.mark());
+  if (history.size() > kMostRuns) history.erase(history.begin());
+}
+
+bool Marks::is_in_history(const pb::MarkId& mark) const {
+  return std::any_of(state_.history().rbegin(), state_.history().rend(), [&](const auto& last) {
+    return last.run() == mark.run() && last.number() >= mark.number();
+  });
+}
+
+uint64_t Marks::last_counted_with(GroupId group) const {
+  const bool had_part = std::ranges::binary_search(state_.counted_groups(), raw(group));
+  return had_part ? record().last_counted() : 0;
 }
 
 }  // namespace roamtree::group

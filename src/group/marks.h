@@ -4,10 +4,15 @@
 // A group *passes* a mark by logging its cut, or that it is void. Marks have rising numbers, and a
 // group may never hear of some that do not count. Each change to a row has a *label*: the index at
 // mark n is the result of the changes whose labels are at most n.
+//
+// Numbers come again if the cluster goes back to old disks. So group 0 keeps the *history* of the
+// marks that have counted, by their coordinators' random IDs, and begins it afresh when some other
+// group turns out to have lost its cut of one.
 #pragma once
 
 #include <cstdint>
 
+#include "base/ids.h"
 #include "proto/group.pb.h"
 
 namespace roamtree::group {
@@ -24,14 +29,18 @@ class Marks {
   const pb::MarkStanding& standing() const { return state_.standing(); }
   // Empty except in group 0.
   const pb::MarkRecord& record() const { return state_.record(); }
+  // Whether the mark counted on the way to the last one that did. False for a very old one.
+  bool is_in_history(const pb::MarkId& mark) const;
+  // The last mark that has counted, if the group had a part in it, and otherwise zero.
+  uint64_t last_counted_with(GroupId group) const;
 
   // What else of the group's state a step depends on.
   struct Circumstances {
     // Neither a rescue nor a shift of holds is under way, so the rows could be restored as they
     // are.
     bool is_settled = true;
-    // As in the directory, which only group 0 has.
-    uint32_t last_group = 0;
+    // Only group 0 has one.
+    const pb::Directory& directory;
   };
   void apply(const pb::MarkStep& step, const Circumstances& circumstances);
   bool applies(const pb::StandbyChange& change) const;
@@ -41,11 +50,17 @@ class Marks {
   // Passes a mark unless that has been done. It is void here unless the group is armed for it, and
   // `may_cut` is true.
   void pass(uint64_t mark, bool may_cut);
+  // For the rise to kMarkHistory.
+  void begin_noting_cuts();
 
  private:
+  bool covers_all_keys(const pb::MarkStep& end, const pb::Directory& directory) const;
   void count(const pb::MarkStep& end);
 
   pb::SavedMarks state_;
 };
+
+// No slice is offered to a group before the directory has it as founded, so a mark can do without.
+bool may_hold_keys(const pb::Directory::Group& group);
 
 }  // namespace roamtree::group

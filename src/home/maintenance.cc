@@ -24,9 +24,9 @@ Instant Maintenance::turn(Instant now) {
     due_ = now + tidy_interval_;
   } else if (const std::optional<replica::LogIndex> index = leadership_.propose(*task)) {
     logged_at_ = *index;
-    due_ = now + pacing_.slice_pause;
+    due_ = now + settings_.slice_pause;
   } else {
-    due_ = now + pacing_.move_retry;
+    due_ = now + settings_.move_retry;
   }
   return due_;
 }
@@ -35,6 +35,9 @@ std::optional<pb::Command> Maintenance::next() {
   pb::Command command;
   if (leadership_.group().level() < directory_.highest_level()) {
     command.set_feature_level(raw(directory_.highest_level()));
+    if (directory_.highest_level() >= kKeyedStreams) {
+      command.set_stream_secret(settings_.stream_secret());
+    }
   } else if (!leadership_.group().has_begun()) {
     *command.mutable_begin() = config_;
   } else if (should_close(leadership_.group(), directory_.get())) {

@@ -14,10 +14,10 @@ pb::Config config_for(const Settings& settings);
 class Maintenance {
  public:
   // `config` is logged if the group is new. Entries are spaced and retried as the slices of a move
-  // are, by `pacing`.
-  Maintenance(const MoveSettings& pacing, Leadership& leadership,
-              const routing::Directory& directory, pb::Config config, Duration tidy_interval)
-      : pacing_(pacing),
+  // are.
+  Maintenance(const Settings& settings, Leadership& leadership, const routing::Directory& directory,
+              pb::Config config, Duration tidy_interval)
+      : settings_(settings),
         leadership_(leadership),
         directory_(directory),
         config_(std::move(config)),
@@ -28,7 +28,7 @@ class Maintenance {
  private:
   std::optional<pb::Command> next();
 
-  const MoveSettings& pacing_;
+  const Settings& settings_;
   Leadership& leadership_;
   const routing::Directory& directory_;
   const pb::Config config_;

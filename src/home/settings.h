@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <string>
 
 #include "balance/load_meter.h"
 #include "base/clock.h"
@@ -83,6 +84,9 @@ struct LoadSettings {
   balance::MeterSettings meter;
 };
 
+// Sixteen bytes from the kernel's source of randomness.
+std::string draw_secret();
+
 // Three of the structs above are bases, so that their settings have short names.
 struct Settings : WaitSettings, MoveSettings, LoadSettings {
   // A group's first home logs these five, and they are then fixed for the life of the group. A node
@@ -114,6 +118,8 @@ struct Settings : WaitSettings, MoveSettings, LoadSettings {
   uint32_t scan_window_bytes = 256 << 10;
   // The memory for the streams of changes of all the server's replicas.
   size_t max_stream_bytes = 64 << 20;
+  // Gives the secret of a group's stream of changes. The simulator must be able to repeat it.
+  std::function<std::string()> stream_secret = draw_secret;
 };
 
 }  // namespace roamtree::home

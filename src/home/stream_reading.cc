@@ -24,14 +24,22 @@ pb::ChangeRequest change_request_of(const pb::Continuation& continuation) {
   return request;
 }
 
-void set_cursor(group::Cursor cursor, pb::ChangeBatch& batch) {
+void set_cursor(const group::ChangeStream& stream, group::Cursor cursor, pb::ChangeBatch& batch) {
   batch.mutable_cursor()->set_offset(cursor.offset);
-  batch.mutable_cursor()->set_digest(cursor.digest);
+  batch.mutable_cursor()->set_digest(stream.for_reader(cursor).digest);
+}
+
+void add_change(walk::Change change, const KeyRange& range, pb::ChangeBatch& batch) {
+  if (change.is_of_range()) {
+    change.row.key = std::max<std::string_view>(change.row.key, range.low);
+    change.high = lower_high(change.high, range.high);
+  }
+  walk::append_change(*batch.mutable_changes(), change);
 }
 
 void deny_cursor(uint64_t offset, pb::Reply& reply) {
   pb::ChangeBatch batch;
-  set_cursor({.offset = offset}, batch);
+  batch.mutable_cursor()->set_offset(offset);
   serialize(batch, *reply.mutable_value());
   reply.set_status(pb::Reply::NO);
 }
@@ -45,7 +53,7 @@ std::optional<group::Cursor> find_cursor(const pb::ChangeRequest& request,
   const pb::StreamCursor& named = request.cursor();
   const std::optional<group::Cursor> cursor =
       named.move() != 0 ? stream.find_adoption(GroupId{named.source()}, named.move())
-                        : group::Cursor{named.offset(), named.digest()};
+                        : stream.from_reader({named.offset(), named.digest()});
   if (cursor && stream.log().has(*cursor)) return cursor;
   if (planted(Bug::kSkipLostChanges)) return stream.log().end();
   return std::nullopt;
@@ -57,29 +65,27 @@ void state_era(const group::Group& group, const pb::Continuation& continuation, 
   reply.set_era(group.branch_count() == 0 ? continuation.era() : raw(era_of_group(group)));
 }
 
-bool read_stream(const group::ChangeLog& log, group::Cursor from, const KeyRange& range,
+bool read_stream(const group::ChangeStream& stream, group::Cursor from, const KeyRange& range,
                  const pb::ChangeRequest& request, const StreamParts& parts,
                  pb::ChangeBatch& batch) {
   const uint64_t until = std::min(request.has_until() ? request.until() : UINT64_MAX,
                                   from.offset + kWindowsSearched * parts.window_bytes);
-  std::string& list = *batch.mutable_changes();
+  const group::ChangeLog& log = stream.log();
   const group::Cursor to = log.read(from, [&](uint64_t offset, std::string_view record) {
-    if (offset >= until || list.size() >= parts.window_bytes) return false;
+    if (offset >= until || batch.changes().size() >= parts.window_bytes) return false;
     if (walk::is_row_outside(record, range)) return true;
     std::optional<walk::Change> change = walk::take_change(record);
     if (!change || !change->touches(range)) return true;
-    if (change->kind == walk::Change::Kind::kRetime && !request.with_retimes()) return true;
+    using enum walk::Change::Kind;
+    const bool is_retime = change->kind == kRetime || change->kind == kDoubtfulRetime;
+    if (is_retime && !request.with_retimes()) return true;
+    if (change->kind == kDoubtfulRetime) change->kind = kGap;
     if (!request.with_previous()) change->previous.reset();
-    // The reader may have no right to the keys at which a wider range began and ended.
-    if (change->kind == walk::Change::Kind::kEraseRange) {
-      change->row.key = std::max<std::string_view>(change->row.key, range.low);
-      change->high = lower_high(change->high, range.high);
-    }
-    walk::append_change(list, *change);
+    add_change(*change, range, batch);
     parts.counters.streamed_changes++;
     return true;
   });
-  set_cursor(to, batch);
+  set_cursor(stream, to, batch);
   parts.counters.stream_reads++;
   return to == log.end();
 }
@@ -115,8 +121,7 @@ bool read_at_member(pb::Continuation& continuation, replica::Host& replicas, wal
   const group::Group& group = group_of(*replica);
   state_era(group, continuation, reply);
   pb::ChangeBatch batch;
-  read_stream(group.stream().log(), *from, {continuation.key(), request.bound()}, request, parts,
-              batch);
+  read_stream(group.stream(), *from, {continuation.key(), request.bound()}, request, parts, batch);
   serialize(batch, *reply.mutable_value());
   return true;
 }

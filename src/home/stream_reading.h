@@ -21,7 +21,9 @@ pb::ChangeRequest change_request_of(const pb::Continuation& continuation);
 // Nothing unless this replica can read from it.
 std::optional<group::Cursor> find_cursor(const pb::ChangeRequest& request,
                                          const group::Group& group);
-void set_cursor(group::Cursor cursor, pb::ChangeBatch& batch);
+void set_cursor(const group::ChangeStream& stream, group::Cursor cursor, pb::ChangeBatch& batch);
+// Adds the part of a change that is in the range, since the reader may have no right to other keys.
+void add_change(walk::Change change, const KeyRange& range, pb::ChangeBatch& batch);
 // Says that a cursor cannot be read from, with an offset that pb::ChangeBatch explains.
 void deny_cursor(uint64_t offset, pb::Reply& reply);
 void state_era(const group::Group& group, const pb::Continuation& continuation, pb::Reply& reply);
@@ -33,7 +35,7 @@ struct StreamParts {
 };
 
 // Gives the batch its changes and its cursor, and returns whether that is at the end.
-bool read_stream(const group::ChangeLog& log, group::Cursor from, const KeyRange& range,
+bool read_stream(const group::ChangeStream& stream, group::Cursor from, const KeyRange& range,
                  const pb::ChangeRequest& request, const StreamParts& parts,
                  pb::ChangeBatch& batch);
 

@@ -33,7 +33,8 @@ bool StreamService::needs_confirmation(const pb::Continuation& continuation) con
 }
 
 void StreamService::renew(const KeyRange& range) {
-  if (!stream_.is_renewed(range)) group::add_subscription(wanted_, {range});
+  if (stream_.is_renewed(range)) return;
+  group::add_subscription(wanted_, {range}, leadership_.group().level());
 }
 
 bool StreamService::begin(pb::Continuation& continuation, const group::OwnedBranch& owned) {
@@ -44,7 +45,8 @@ bool StreamService::begin(pb::Continuation& continuation, const group::OwnedBran
   if (!stream_.is_subscribed(range)) return false;
 
   pb::ChangeBatch batch;
-  const KeyRanges keys = request.with_rows() ? pack_rows(range, owned.branch, *batch.mutable_rows())
+  const KeyRanges keys = request.with_rows() ? pack_rows(range, owned.branch, continuation.age_ms(),
+                                                         *batch.mutable_rows())
                                              : served_keys(range);
   if (keys.empty()) return false;
   if (request.with_rows() && group.intents().has_pins() &&
@@ -54,14 +56,14 @@ bool StreamService::begin(pb::Continuation& continuation, const group::OwnedBran
   *batch.mutable_ranges() = routing::to_routes(keys);
   batch.set_group(raw(group.id()));
   batch.set_last_mark(group.marks().last());
-  set_cursor(stream_.log().end(), batch);
+  set_cursor(stream_, stream_.log().end(), batch);
   describe_end({range.low, keys.back().high}, batch);
   serialize(batch, *responder_.answer(leadership_, continuation, owned).mutable_value());
   return true;
 }
 
 KeyRanges StreamService::pack_rows(const KeyRange& range, const tree::Branch& branch,
-                                   std::string& packed) const {
+                                   uint32_t age_ms, std::string& packed) const {
   tree::NodeSource& nodes = leadership_.nodes();
   const std::string_view high = lower_high(range.high, branch.range.high);
   tree::RowWriter writer(packed);
@@ -69,13 +71,14 @@ KeyRanges StreamService::pack_rows(const KeyRange& range, const tree::Branch& br
   size_t leaves = 0;
   for (const tree::Node* leaf = tree::descend(nodes, branch, {range.low}); leaf != nullptr;
        leaf = nodes.get(leaf->right())) {
+    if (expirer_.delays_read(*leaf, age_ms)) break;
     writer.add_leaf(*leaf, reached, high, tree::Direction::kForwards);
     reached = lower_high(leaf->high(), high);
     if (reached == high || packed.size() + ++leaves * kFramingBytes >= window_bytes_) {
       return {{range.low, std::string(reached)}};
     }
   }
-  // A leaf is missing, and so those after it probably are too.
+  // If a leaf is missing, those after it probably are too.
   if (const std::optional<std::string> ahead =
           tree::key_pages_away(nodes, branch, {reached}, window_bytes_ / tree::kPageBytes)) {
     tree::for_each_leaf(nodes, branch.root,
@@ -114,7 +117,7 @@ void StreamService::read(const pb::Continuation& continuation) {
   const KeyRange range{continuation.key(), request.bound()};
   renew(range);
   pb::ChangeBatch batch;
-  if (read_stream(stream_.log(), *from, range, request, {window_bytes_, counters}, batch)) {
+  if (read_stream(stream_, *from, range, request, {window_bytes_, counters}, batch)) {
     describe_end(range, batch);
   }
   serialize(batch, *reply.mutable_value());
@@ -141,11 +144,12 @@ void StreamService::describe_end(const KeyRange& range, pb::ChangeBatch& batch) 
     // The stream will say so too, but only once group 0 has recorded the route.
     if (!mover_.is_adopted_by(target)) continue;
     RT_REACHED("stream: a reader was told of a move before its end");
-    walk::append_change(*batch.mutable_changes(), {.kind = walk::Change::Kind::kMovedAway,
-                                                   .row = {.key = partner.sealed->low},
-                                                   .high = partner.sealed->high,
-                                                   .target = target,
-                                                   .move = partner.last_sent});
+    add_change({.kind = walk::Change::Kind::kMovedAway,
+                .row = {.key = partner.sealed->low},
+                .high = partner.sealed->high,
+                .target = target,
+                .move = partner.last_sent},
+               range, batch);
   }
 }
 

@@ -5,6 +5,7 @@
 // majority must confirm only a beginning, and that a cursor cannot be read from.
 #pragma once
 
+#include "home/expirer.h"
 #include "home/leadership.h"
 #include "home/move/mover.h"
 #include "home/responder.h"
@@ -17,18 +18,19 @@ namespace roamtree::home {
 
 class StreamService {
  public:
-  StreamService(Leadership& leadership, Responder& responder, const Mover& mover,
+  StreamService(Leadership& leadership, Responder& responder, Expirer& expirer, const Mover& mover,
                 uint32_t window_bytes)
       : leadership_(leadership),
         stream_(leadership.group().stream()),
         responder_(responder),
+        expirer_(expirer),
         mover_(mover),
         window_bytes_(window_bytes) {}
 
   // Whether the continuation reads on from a cursor, and so is for this group whoever owns its key.
   static bool has_cursor(const pb::Continuation& continuation);
   bool needs_confirmation(const pb::Continuation& continuation) const;
-  // Returns false if it must wait for its subscription to be logged, or for a node.
+  // Returns false if it must wait for its subscription to be logged, or as a scan would.
   bool begin(pb::Continuation& continuation, const group::OwnedBranch& owned);
   void read(const pb::Continuation& continuation);
   // Logs what is due, and returns when it should next be called.
@@ -36,14 +38,16 @@ class StreamService {
 
  private:
   void renew(const KeyRange& range);
-  // Returns the keys whose rows it has packed, or none if a node is missing.
-  KeyRanges pack_rows(const KeyRange& range, const tree::Branch& branch, std::string& packed) const;
+  // Returns the keys whose rows it has packed, or none if the first leaf cannot be read yet.
+  KeyRanges pack_rows(const KeyRange& range, const tree::Branch& branch, uint32_t age_ms,
+                      std::string& packed) const;
   KeyRanges served_keys(const KeyRange& range) const;
   void describe_end(const KeyRange& range, pb::ChangeBatch& batch) const;
 
   Leadership& leadership_;
   const group::ChangeStream& stream_;
   Responder& responder_;
+  Expirer& expirer_;
   const Mover& mover_;
   const uint32_t window_bytes_;
 

@@ -58,7 +58,9 @@ void append_change(std::string& list, const Change& change) {
 std::optional<Change> take_change(std::string_view& list) {
   std::string_view rest = list;
   uint64_t tag = 0;
-  if (!tree::take_varint(rest, tag) || (tag & ~kHasPrevious) > raw(Kind::kGap)) return std::nullopt;
+  if (!tree::take_varint(rest, tag) || (tag & ~kHasPrevious) > raw(Kind::kDoubtfulRetime)) {
+    return std::nullopt;
+  }
   Change change{.kind = static_cast<Kind>(tag & ~kHasPrevious)};
   bool is_whole = tree::take_sized(rest, tree::kMaxRowKeyBytes, change.row.key) &&
                   tree::take_varint(rest, change.label);

@@ -30,6 +30,9 @@ struct Change {
     // changes are not in the stream.
     kMovedAway,
     kGap,
+    // This one never leaves a server. Holds were retimed while sealed, so their next owner may have
+    // the old ends or the new. For a reader of retimes that is a gap.
+    kDoubtfulRetime,
   };
 
   Kind kind = Kind::kPut;

@@ -63,6 +63,7 @@ SimulatedServer& Cluster::add_server(std::string zone) {
         fmt::format("machine{}", servers_.size() / settings_.servers_per_machine);
   }
   settings.control_plane.zone = std::move(zone);
+  settings.home.stream_secret = [address = settings.control_plane.address] { return address; };
   settings.control_plane.join = addresses();
   if (settings_.retention_spread > 1) {
     Duration& retention = settings.home.retention;

@@ -3,63 +3,15 @@
 
 #include "home/stream_memory.h"
 #include "home/stream_reading.h"
-#include "sim/travel_story.h"
+#include "sim/watching_story.h"
 
 namespace roamtree::sim {
 namespace {
 
 using testing::ElementsAre;
 
-constexpr size_t kServersStreamBytes = 256 << 10;
-
-class WatchStory : public TravelStory {
+class WatchStory : public WatchingStory {
  protected:
-  WatchStory() : TravelStory(settings()) {}
-
-  static ClusterSettings settings() {
-    ClusterSettings settings;
-    settings.server.home.tidy_interval = 1h;
-    settings.server.home.max_stream_bytes = kServersStreamBytes;
-    return settings;
-  }
-
-  void SetUp() override {
-    TravelStory::SetUp();
-    ASSERT_TRUE(next().in_force);
-  }
-
-  // Alice's next call.
-  Watched next() {
-    std::optional<Watched> watched;
-    alice.host().post(
-        [&] { alice.engine().watch(options, [&](Watched ended) { watched = std::move(ended); }); });
-    RT_CHECK(cluster.wait_until([&] { return watched.has_value(); }, 10min));
-    Watched ended = std::move(watched).value_or(Watched{});
-    if (ended.result.ok()) options.resume = ended.token;
-    return ended;
-  }
-
-  // The changes of the next few seconds, as "KEY PREVIOUS>VALUE".
-  Keys changes() {
-    Keys seen;
-    for (const Instant end = cluster.now() + 3s; cluster.now() < end;) {
-      const Watched watched = next();
-      EXPECT_TRUE(watched.result.ok()) << watched.result.message;
-      for (const KeyChange& change : watched.changes) {
-        seen.push_back(
-            fmt::format("{} {}>{}", change.key, change.previous.value_or(""),
-                        change.kind == KeyChange::Kind::kExpire ? "ended" : change.value));
-      }
-    }
-    return seen;
-  }
-
-  // The first call may only check the token's cursors.
-  Outcome outcome_of_resuming() {
-    const Outcome first = next().result.outcome;
-    return first == Outcome::kDone ? next().result.outcome : first;
-  }
-
   // The other two members of its group restart, after a checkpoint.
   Trap& leave_a_change_with_a_silent_member() {
     const GroupId group = cluster.owner_of("a1");
@@ -89,8 +41,6 @@ class WatchStory : public TravelStory {
     }
     return most;
   }
-
-  WatchOptions options{.from = "a", .to = "d", .wait = 2s};
 };
 
 TEST_P(WatchStory, KeysThatLeftAndCameBackAreFollowedInOrder) {
@@ -160,7 +110,7 @@ TEST_P(WatchStory, AnotherMemberHasWhatARestartedHomeLacks) {
 
 TEST_P(WatchStory, ATokenWaitsForTheOnlyMemberThatHasItsChanges) {
   Trap& silence = leave_a_change_with_a_silent_member();
-  EXPECT_EQ(outcome_of_resuming(), Outcome::kRefused);
+  EXPECT_EQ(next().result.outcome, Outcome::kRefused);
   silence.disarm();
   EXPECT_THAT(changes(), ElementsAre("a1 >before"));
 }
@@ -168,7 +118,7 @@ TEST_P(WatchStory, ATokenWaitsForTheOnlyMemberThatHasItsChanges) {
 TEST_P(WatchStory, ATokenWaitsForASilentMemberOnlyWhileItIsPromised) {
   Trap& silence = leave_a_change_with_a_silent_member();
   cluster.wait(90s);
-  EXPECT_EQ(outcome_of_resuming(), Outcome::kNo);
+  EXPECT_EQ(next().result.outcome, Outcome::kNo);
   silence.disarm();
 }
 
@@ -225,7 +175,7 @@ TEST_P(WatchStory, ALapseIsReportedThoughAnotherWatcherKeptTheStreamAlive) {
   for (const Instant end = cluster.now() + 155s; cluster.now() < end;) next();
   bob.put("a2", "unseen");
   options = lapsing;
-  EXPECT_EQ(outcome_of_resuming(), Outcome::kNo);
+  EXPECT_EQ(next().result.outcome, Outcome::kNo);
 }
 
 TEST_P(WatchStory, ASlowBeginningLetsNoSubscriptionLapse) {
@@ -256,7 +206,7 @@ TEST_P(WatchStory, ARescueIsReportedAndAGroupFoundedAfterItCanBeLeft) {
   cluster.wait(3s);
   ASSERT_EQ(cluster.rescue({{servers[1].address(), servers[2].address()}, true}).outcome,
             Outcome::kDone);
-  EXPECT_EQ(outcome_of_resuming(), Outcome::kNo);
+  EXPECT_EQ(next().result.outcome, Outcome::kNo);
 
   const uint32_t last_old_group = cluster.directory().last_group();
   for (int added = 0; added < 3; added++) cluster.add_server();

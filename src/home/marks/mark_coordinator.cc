@@ -31,15 +31,17 @@ const Bound kMostQueries{"queries about marks", 4096, /*least=*/1};
 }  // namespace
 
 MarkCoordinator::MarkCoordinator(Leadership& leadership, MoveChannel& channel,
-                                 net::Transport& transport)
+                                 net::Transport& transport, Random& random)
     : leadership_(leadership),
       channel_(channel),
       transport_(transport),
+      random_(random),
       patience_(kLeastPatience) {}
 
 void MarkCoordinator::receive(PeerId client, const pb::MarkQuery& query) {
   if (leadership_.group().level() < kMarks || kMostQueries.is_reached_by(queries_.size())) return;
   queries_.push_back({client, query.nonce(), leadership_.take_read_ticket()});
+  queries_.back().earlier = query.earlier();
   const uint64_t latest = mark_ ? mark_->number : record().last_counted();
   is_wanted_ |= query.has_wanted_after() && query.wanted_after() >= latest;
   if (query.has_standby_change()) change_standby(query.standby_change());
@@ -79,6 +81,11 @@ void MarkCoordinator::hear(Mark& mark, GroupId group, const pb::MarkStanding& st
                            : standing.armed() == mark.number;
   if (is_done) {
     mark.awaited.erase(group);
+    if (standing.lost_cut() != 0 && standing.lost_cut() == record().last_counted()) {
+      // The present run would vouch for its earlier marks.
+      run_ = random_.nonzero();
+      mark.went_back = true;
+    }
   } else if (const uint64_t known = std::max(standing.last(), standing.armed());
              standing.last() == mark.number || known > mark.number) {
     highest_heard_ = std::max(highest_heard_, known);
@@ -106,6 +113,7 @@ void MarkCoordinator::answer_queries() {
         *transport_.to(queries_.front().client).add_control()->mutable_mark_answer();
     answer.set_nonce(queries_.front().nonce);
     *answer.mutable_record() = record();
+    answer.set_has_earlier(leadership_.group().marks().is_in_history(queries_.front().earlier));
     for (const GroupId group : laggards_) answer.add_lagging_groups(raw(group));
   }
 }
@@ -115,7 +123,8 @@ void MarkCoordinator::begin(Instant now) {
   if (!leadership_.is_followed(now) || leadership_.group().is_frozen()) return;
   const Era era{leadership_.group().rescue().era()};
   const uint64_t number = std::max({record().last_begun(), highest_heard_, first_of(era)}) + 1;
-  if (const auto index = log(pb::MarkStep::BEGIN, number, 0)) {
+  if (run_ == 0 && leadership_.group().level() >= kMarkHistory) run_ = random_.nonzero();
+  if (const auto index = log(pb::MarkStep::BEGIN, {.number = number})) {
     mark_ = Mark{.number = number, .began_at = now, .logged_at = *index};
   }
 }
@@ -142,7 +151,7 @@ bool MarkCoordinator::advance(Mark& mark, Instant now) {
       enter(mark, Stage::kCutting, now);
       return true;
     case Stage::kCutting:
-      if (const auto index = log(pb::MarkStep::END, mark.number, mark.flipped_at_ms)) {
+      if (const auto index = log(pb::MarkStep::END, mark)) {
         mark.logged_at = *index;
         mark.stage = Stage::kEnding;
       }
@@ -169,9 +178,8 @@ void MarkCoordinator::enter(Mark& mark, Stage stage, Instant now) {
   }
   for (const pb::Directory::Group& listed : leadership_.group().directory().groups()) {
     const GroupId group{listed.id()};
-    if (group == kTopGroup || (stage == Stage::kArmingLaggards && !laggards_.contains(group))) {
-      continue;
-    }
+    if (group == kTopGroup || (run_ != 0 && !group::may_hold_keys(listed))) continue;
+    if (stage == Stage::kArmingLaggards && !laggards_.contains(group)) continue;
     if (mark.asked.insert(group).second) mark.awaited.insert(group);
   }
 }
@@ -186,6 +194,7 @@ void MarkCoordinator::send(Mark& mark, Instant now) {
         *channel_.ask(leadership_.replica(), group, mark.repeats).mutable_mark()->mutable_arm();
     arm.set_mark(mark.number);
     arm.set_patience_ms(patience_ / 1ms);
+    arm.set_last_counted(leadership_.group().marks().last_counted_with(group));
   }
   mark.repeats++;
   mark.send_at = now + kRepeatInterval;
@@ -207,12 +216,17 @@ void MarkCoordinator::give_up(Mark mark) {
   patience_ = std::min(2 * patience_, kMostPatience);
 }
 
-std::optional<replica::LogIndex> MarkCoordinator::log(pb::MarkStep::Kind kind, uint64_t mark,
-                                                      uint64_t time_ms) {
+std::optional<replica::LogIndex> MarkCoordinator::log(pb::MarkStep::Kind kind, const Mark& mark) {
   pb::Command command;
-  command.mutable_mark()->set_kind(kind);
-  command.mutable_mark()->set_mark(mark);
-  command.mutable_mark()->set_time_ms(time_ms);
+  pb::MarkStep& step = *command.mutable_mark();
+  step.set_kind(kind);
+  step.set_mark(mark.number);
+  if (kind == pb::MarkStep::END) {
+    step.set_time_ms(mark.flipped_at_ms);
+    step.set_run(run_);
+    step.set_went_back(mark.went_back);
+    for (const GroupId group : mark.asked) step.add_groups(raw(group));
+  }
   return leadership_.propose(command);
 }
 

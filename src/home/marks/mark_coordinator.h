@@ -4,7 +4,7 @@
 // and makes a mark only when a client asks for one (client/mark_taker.h):
 //
 //   1. Begin. It logs the mark's number in group 0. The mark belongs to this home alone.
-//   2. Arm. Every group of the directory logs that it is armed.
+//   2. Arm. Every group that may hold keys logs that it is armed.
 //   3. Flip. When all have, the coordinator flips, in its memory. That is the instant.
 //   4. Cut. An armed home asks whether the mark has flipped before it logs any write or decision,
 //      with a question that leaves after that work arrived (mark_gate.h). At the first yes it logs
@@ -20,6 +20,8 @@
 //     resolutions carry the decision's label (group/marks.h), and its intents are before the cuts.
 //   - A slice carries its source's last mark, and its target passes that mark as it adopts the
 //     slice. So the labels of one key's changes never fall across the mark.
+//   - Its number and its coordinator's random ID, the *run*, name it for good. If group 0 has an
+//     earlier mark in its history (group/marks.h), no group has gone back to before that one.
 //
 // A write costs one more round trip while its group is armed, and nothing otherwise.
 //
@@ -29,7 +31,7 @@
 //   - A later coordinator answers "void" about a mark that it did not begin.
 //   - The coordinator gives up a mark whose groups take too long. It arms those first the next
 //     time, so that a group that is down keeps no other armed.
-//   - A mark does not count if a group was added during it, or if it meets a rescue or a shift of
+//   - A mark does not count if a group was founded during it, or if it meets a rescue or a shift of
 //     holds.
 //
 // tools/model/marks.h has a model, and journal/marks.md the other designs.
@@ -40,6 +42,7 @@
 #include <optional>
 #include <set>
 
+#include "base/random.h"
 #include "home/leadership.h"
 #include "home/move/move_channel.h"
 
@@ -47,7 +50,8 @@ namespace roamtree::home {
 
 class MarkCoordinator {
  public:
-  MarkCoordinator(Leadership& leadership, MoveChannel& channel, net::Transport& transport);
+  MarkCoordinator(Leadership& leadership, MoveChannel& channel, net::Transport& transport,
+                  Random& random);
 
   void receive(PeerId client, const pb::MarkQuery& query);
   void receive(const ReturnPath& path, const pb::MarkMessage& message);
@@ -67,11 +71,14 @@ class MarkCoordinator {
     size_t repeats = 0;
     Instant give_up_at = kNever;
     uint64_t flipped_at_ms = 0;
+    // Some group has lost its cut of the last mark that counted.
+    bool went_back = false;
   };
   struct Query {
     PeerId client;
     uint64_t nonce;
     raft::ReadTicket ticket;
+    pb::MarkId earlier{};
   };
 
   const pb::MarkRecord& record() const { return leadership_.group().marks().record(); }
@@ -86,11 +93,12 @@ class MarkCoordinator {
   void send(Mark& mark, Instant now);
   void tell(GroupId group, uint64_t mark, size_t repeats);
   void give_up(Mark mark);
-  std::optional<replica::LogIndex> log(pb::MarkStep::Kind kind, uint64_t mark, uint64_t time_ms);
+  std::optional<replica::LogIndex> log(pb::MarkStep::Kind kind, const Mark& mark);
 
   Leadership& leadership_;
   MoveChannel& channel_;
   net::Transport& transport_;
+  Random& random_;
 
   // They wait until a majority has confirmed that this is still the home.
   std::deque<Query> queries_;
@@ -98,6 +106,8 @@ class MarkCoordinator {
   bool is_wanted_ = false;
   Instant next_at_{};
   std::optional<Mark> mark_;
+  // Zero until this home has begun a mark at kMarkHistory.
+  uint64_t run_ = 0;
   // The groups that kept the last mark from counting.
   std::set<GroupId> laggards_;
   // Group 0 may have gone back to an old copy, and forgotten marks that other groups know.

@@ -23,6 +23,7 @@ void MarkGate::receive(const ReturnPath& path, const pb::MarkMessage& message) {
       pb::MarkStep arm;
       arm.set_mark(mark);
       arm.set_patience_ms(message.arm().patience_ms());
+      arm.set_last_counted(message.arm().last_counted());
       if (!log(arm)) return;
       armed_ = mark;
     }
