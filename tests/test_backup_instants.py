@@ -81,8 +81,11 @@ def test_no_backup_has_a_write_without_those_before_it(new_cluster, tmp_path):
 
 def test_a_dump_of_one_instant_judges_no_hold_by_another_groups_time(new_fleet, tmp_path):
     """Only the server that leads group 0 follows a jump of the clocks at once."""
-    fleet = new_fleet()
-    fleet("insert", "hold", "alice", "--ttl", 1800, *PATIENTLY)
+    fleet = new_fleet(flags=dict([SMALL_NODES]))
+    fill(fleet)
+    fleet("prepare", "--from", "0", "--to", "1", "--for", 600, *PATIENTLY)
+    holds = [f"{row:05}/hold" for row in range(0, ROWS, 200)]
+    fleet("atomic", "-", *PATIENTLY, stdin="".join(f"insert\t{key}\talice\t1800\n" for key in holds))
 
     def has_group_0_jumped():
         leader = fleet.at(fleet.await_health()["groups"][0]["leader"])
@@ -95,4 +98,4 @@ def test_a_dump_of_one_instant_judges_no_hold_by_another_groups_time(new_fleet, 
     for server in fleet.servers:
         server.set_dials(wall_error_s=3600)
     wait_until(has_group_0_jumped)
-    assert fleet("dump", "--at-one-instant", *PATIENTLY).stdout.startswith("hold\talice")
+    assert fleet("dump", "--at-one-instant", *PATIENTLY).stdout.count("alice") == len(holds)

@@ -124,8 +124,8 @@ inline constexpr FeatureLevel kMarkHistory{7};
 // Replicas keep the changes of the ranges that somebody has asked for.
 inline constexpr FeatureLevel kStreams{6};
 
-// A stream's cursors are keyed by a secret. It keeps more subscriptions apart, and leaves out the
-// holds that a move has not changed (group/change_stream.h).
+// A stream's cursors are keyed by a secret. It keeps more subscriptions apart, and the new ends of
+// relabelled holds apart from its changes (group/change_stream.h).
 inline constexpr FeatureLevel kKeyedStreams{7};
 
 // A caller may have a range spread before its traffic comes (home/move/preparer.h).

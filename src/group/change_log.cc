@@ -64,7 +64,26 @@ Cursor ChangeLog::read(Cursor from,
   return end_;
 }
 
-void ChangeLog::append(std::string_view record) {
+std::string_view ChangeLog::attachment_at(uint64_t offset) const {
+  const auto found = attachments_.find(offset);
+  return found != attachments_.end() ? found->second : std::string_view();
+}
+
+void ChangeLog::drop_oldest_attachment() {
+  attached_bytes_ -= attachments_.extract(attachments_.begin()).mapped().size();
+}
+
+void ChangeLog::drop_all() {
+  blocks_.clear();
+  while (attached_bytes_ > 0) drop_oldest_attachment();
+}
+
+void ChangeLog::append(std::string_view record, std::string_view attachment) {
+  if (!attachment.empty()) {
+    attachments_.emplace(end_.offset, attachment);
+    attached_bytes_ += attachment.size();
+    while (attached_bytes_ > kMostBytes.value()) drop_oldest_attachment();
+  }
   const Header header{end_.digest, static_cast<uint32_t>(record.size())};
   const size_t size = sizeof header + record.size();
   const size_t block_bytes = kMostBytes.value() / kBlocks;

@@ -26,6 +26,8 @@ const Bound kMostSubscribedBytes{"bytes of the ranges that are subscribed to in 
 constexpr size_t kBytesPerRange = 128;
 // The limit below kKeyedStreams, beyond which all the ranges are joined into one.
 constexpr size_t kMostRangesOfOldLevels = 512;
+// An attachment is read whole, so this is small beside an answer's window.
+constexpr size_t kBytesPerAttachment = 16 << 10;
 // Far more than a group adopts in the life of a token.
 constexpr size_t kMostAdoptionsKept = 16384;
 
@@ -166,14 +168,36 @@ void ChangeStream::commit() {
     add({.kind = Kind::kGap});
   }
   std::string_view rest = gathered_;
-  for (const uint32_t size : gathered_sizes_) {
-    log_.append(rest.substr(0, size));
-    rest.remove_prefix(size);
+  for (size_t index = 0; index < gathered_sizes_.size();) {
+    const size_t retimes = level_ >= kKeyedStreams && !command_.kind ? attach_retimes(rest) : 0;
+    index += retimes;
+    if (retimes != 0) continue;
+    log_.append(rest.substr(0, gathered_sizes_[index]));
+    rest.remove_prefix(gathered_sizes_[index++]);
   }
   if (has_subscriptions()) return;
   log_.drop_all();
   adoptions_.clear();
   std::string().swap(gathered_);
+}
+
+// A move or a jump of the clocks may retime every hold, and that must not end watchers' tokens.
+size_t ChangeStream::attach_retimes(std::string_view& records) {
+  const std::string_view all = records;
+  KeyRange keys;
+  size_t count = 0;
+  for (std::string_view rest = all; all.size() - rest.size() < kBytesPerAttachment; count++) {
+    const std::optional<walk::Change> change = walk::take_change(rest);
+    if (!change || change->kind != Kind::kRetime || change->row.key < keys.high) break;
+    if (count == 0) keys.low = change->row.key;
+    keys.high = successor_of(change->row.key);
+    records = rest;
+  }
+  if (count == 0) return 0;
+  std::string record;
+  walk::append_change(record, change_of_range(Kind::kRetimedRange, keys));
+  log_.append(record, all.substr(0, all.size() - records.size()));
+  return count;
 }
 
 void ChangeStream::note(const tree::RowChange& change, const tree::Node* leaf) {
@@ -183,9 +207,10 @@ void ChangeStream::note(const tree::RowChange& change, const tree::Node* leaf) {
   const bool is_put = change.kind == tree::RowChange::Kind::kPut;
   if (is_put && !command_.kind) {
     record.kind = Kind::kRetime;
+    // The next owner of a sealed hold may have its old end or its new one.
     if (level_ >= kKeyedStreams && branches_.find({key})->sealed_for) {
       const std::string next = successor_of(key);
-      return add({.kind = Kind::kDoubtfulRetime, .row = {.key = key}, .high = next});
+      return add({.kind = Kind::kRetimedRange, .row = {.key = key}, .high = next});
     }
     return add(record);
   }

@@ -53,6 +53,7 @@ class ChangeStream final : public tree::RowObserver {
   uint64_t missed_until() const { return log_.first_offset() == restored_at_ ? restored_at_ : 0; }
   const ChangeLog& log() const { return log_; }
   void drop_oldest() { log_.drop_oldest(); }
+  void drop_oldest_attachment() { log_.drop_oldest_attachment(); }
   // The form in which a reader gets a cursor of the log.
   Cursor for_reader(Cursor cursor) const;
   // The reverse, if this replica has that cursor. Safe on any input.
@@ -94,6 +95,8 @@ class ChangeStream final : public tree::RowObserver {
 
   bool is_any_subscribed(const KeyRange& range) const;
   void add(const walk::Change& change);
+  // Logs some of the retimes with which the list begins as one record. Returns how many it took.
+  size_t attach_retimes(std::string_view& records);
   void renew(const KeyRanges& ranges);
   void keep_only(KeyRanges kept);
 

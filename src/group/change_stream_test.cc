@@ -84,7 +84,8 @@ TEST(ChangeStream, AMoveRetimesOnlyTheHoldsThatItShifts) {
     pb::Command offer = source.offer(target->id());
     shift_holds(*offer.mutable_adopt()->mutable_slice(), shift_ms);
     target.adopt(offer);
-    EXPECT_EQ(kinds_since(before, target), std::vector<Kind>(shift_ms != 0, Kind::kRetime));
+    EXPECT_EQ(kinds_since(before, target), std::vector<Kind>(shift_ms != 0, Kind::kRetimedRange));
+    EXPECT_EQ(target->stream().log().attached_bytes() != 0, shift_ms != 0);
   }
 }
 
@@ -99,7 +100,8 @@ TEST(ChangeStream, AShiftOfASealedHoldIsInDoubt) {
   source.apply(command);
   command.mutable_shift_holds();
   while (source->hold_shift().is_under_way()) source.apply(command);
-  EXPECT_EQ(kinds_since(before, source), std::vector{Kind::kDoubtfulRetime});
+  EXPECT_EQ(kinds_since(before, source), std::vector{Kind::kRetimedRange});
+  EXPECT_EQ(source->stream().log().attached_bytes(), 0);
 }
 
 }  // namespace

@@ -65,6 +65,7 @@ class Group {
   }
   // Frees some of the stream's memory, which is no part of the state. It must hold some.
   void drop_oldest_changes() { stream_.drop_oldest(); }
+  void drop_oldest_attachment() { stream_.drop_oldest_attachment(); }
   // Where a load stops depends on the shape of the tree. So one that is replayed on another tree
   // must not stop, or it could leave out rows that its caller was told had been stored.
   void never_stop_loads() { stops_loads_ = false; }

@@ -43,6 +43,7 @@ class GroupStateMachine final : public replica::StateMachine {
   const group::Group& group() const { return group_; }
   const Audit& last_audit() const { return last_audit_; }
   void drop_oldest_changes() { group_.drop_oldest_changes(); }
+  void drop_oldest_attachment() { group_.drop_oldest_attachment(); }
   HistoryCheck& history_check() { return history_check_; }
   const HistoryCheck& history_check() const { return history_check_; }
   HistoryWitness& history_witness() { return history_witness_; }

@@ -16,6 +16,17 @@ constexpr uint64_t kWindowsSearched = 8;
 // A member answers its leader far more often than this.
 constexpr Duration kLongestSilence = 2s;
 
+void add_retimes(walk::Change retimed, std::string_view attachment, const KeyRange& range,
+                 pb::ChangeBatch& batch) {
+  if (attachment.empty()) {
+    retimed.kind = walk::Change::Kind::kGap;
+    return add_change(retimed, range, batch);
+  }
+  while (const std::optional<walk::Change> retime = walk::take_change(attachment)) {
+    if (retime->touches(range)) add_change(*retime, range, batch);
+  }
+}
+
 }  // namespace
 
 pb::ChangeRequest change_request_of(const pb::Continuation& continuation) {
@@ -77,9 +88,12 @@ bool read_stream(const group::ChangeStream& stream, group::Cursor from, const Ke
     std::optional<walk::Change> change = walk::take_change(record);
     if (!change || !change->touches(range)) return true;
     using enum walk::Change::Kind;
-    const bool is_retime = change->kind == kRetime || change->kind == kDoubtfulRetime;
+    const bool is_retime = change->kind == kRetime || change->kind == kRetimedRange;
     if (is_retime && !request.with_retimes()) return true;
-    if (change->kind == kDoubtfulRetime) change->kind = kGap;
+    if (change->kind == kRetimedRange) {
+      add_retimes(*change, log.attachment_at(offset), range, batch);
+      return true;
+    }
     if (!request.with_previous()) change->previous.reset();
     add_change(*change, range, batch);
     parts.counters.streamed_changes++;

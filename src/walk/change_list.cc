@@ -58,7 +58,7 @@ void append_change(std::string& list, const Change& change) {
 std::optional<Change> take_change(std::string_view& list) {
   std::string_view rest = list;
   uint64_t tag = 0;
-  if (!tree::take_varint(rest, tag) || (tag & ~kHasPrevious) > raw(Kind::kDoubtfulRetime)) {
+  if (!tree::take_varint(rest, tag) || (tag & ~kHasPrevious) > raw(Kind::kRetimedRange)) {
     return std::nullopt;
   }
   Change change{.kind = static_cast<Kind>(tag & ~kHasPrevious)};

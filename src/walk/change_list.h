@@ -30,9 +30,9 @@ struct Change {
     // changes are not in the stream.
     kMovedAway,
     kGap,
-    // This one never leaves a server. Holds were retimed while sealed, so their next owner may have
-    // the old ends or the new. For a reader of retimes that is a gap.
-    kDoubtfulRetime,
+    // This one never leaves a server. It stands for the retimes in its attachment
+    // (group/change_log.h). If it has none, it is a gap for those who read retimes.
+    kRetimedRange,
   };
 
   Kind kind = Kind::kPut;

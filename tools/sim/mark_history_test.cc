@@ -62,7 +62,7 @@ class MarkHistory : public WatchingStory {
     stored.clear();
     for (const pb::BackupBlock& block : std::span(blocks.begin(), instant())) {
       for (tree::RowReader rows(block.patch().rows()); const auto row = rows.next();) {
-        stored.emplace_back(row->key);
+        stored[std::string(row->key)] = row->expiry;
       }
     }
     if (instant() != blocks.end()) last_ = instant()->instant();
@@ -83,8 +83,8 @@ class MarkHistory : public WatchingStory {
   }
 
   std::unique_ptr<backup::Capture> capture;
-  // The keys that the last instant added.
-  Keys stored;
+  // The keys that the last instant added, and their ends.
+  std::map<std::string, uint64_t> stored;
 
  private:
   std::map<PeerId, store::Drive> copies_;
@@ -128,7 +128,7 @@ TEST_P(MarkHistory, AnInstantIsReadThoughALostMarkHadItsNumber) {
   });
   cluster.world().scheduler.after(3s, [&] { answers.disarm(); });
   next_instant();
-  EXPECT_EQ(stored, Keys{"b1"});
+  EXPECT_TRUE(stored.contains("b1"));
   cluster.wait(3s);
 }
 
@@ -179,6 +179,20 @@ TEST_P(MarkHistory, AWatchFallsBehindIfWhatItGaveBeyondItsCursorsIsLost) {
   alice.restart();
   bob.put("a1", "sold");
   EXPECT_EQ(next().result.outcome, Outcome::kNo);
+}
+
+TEST_P(MarkHistory, AFollowerGetsShiftedEndsWhetherOrNotTheServersKeptThem) {
+  for (const int holds : {10, 200}) {
+    const Keys keys = numbered("a", holds);
+    for (const std::string& key : keys) bob.put(key, std::string(2000, 'x'), {.ttl = 1h});
+    next_instant();
+    cluster.skip_ahead(24h);
+    cluster.wait(10s);
+    next_instant();
+    for (const std::string& key : keys) {
+      ASSERT_EQ(client::expires_at(stored[key]), bob.get(key).expires_at) << key;
+    }
+  }
 }
 
 TEST_P(MarkHistory, AMarkDoesNotWaitForGroupsThatCannotStart) {

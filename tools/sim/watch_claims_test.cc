@@ -185,6 +185,17 @@ TEST_P(WatchClaims, AMoveOfManyHoldsEndsNoToken) {
   EXPECT_THAT(changes(), IsEmpty());
 }
 
+TEST_P(WatchClaims, AShiftOfManyHoldsEndsNoToken) {
+  for (const std::string& key : numbered("e", 200)) {
+    ASSERT_TRUE(bob.put(key, std::string(2000, 'x'), {.ttl = 1h}).ok());
+  }
+  options = {.from = "e", .to = "f", .wait = 1s};
+  ASSERT_TRUE(next().in_force);
+  cluster.skip_ahead(24h);
+  cluster.wait(10s);
+  EXPECT_THAT(changes(), IsEmpty());
+}
+
 TEST_P(WatchClaims, WritesBetweenManyWatchedRangesEndNoToken) {
   for (const std::string& user : numbered("user", 600)) {
     options = {.from = user + "/inbox/", .to = user + "/inbox0", .wait = 1s};
