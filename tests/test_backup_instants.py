@@ -86,13 +86,12 @@ def test_a_dump_of_one_instant_judges_no_hold_by_another_groups_time(new_fleet, 
     fleet("prepare", "--from", "0", "--to", "1", "--for", 600, *PATIENTLY)
     holds = [f"{row:05}/hold" for row in range(0, ROWS, 200)]
     fleet("atomic", "-", *PATIENTLY, stdin="".join(f"insert\t{key}\talice\t1800\n" for key in holds))
+    # The planner gives it that group back after the restart.
+    leader = fleet.at(fleet.await_health()["groups"][0]["members"][0])
+    leader.stop()
+    leader.start("--clock-jump-wait", "1")
 
     def has_group_0_jumped():
-        leader = fleet.at(fleet.await_health()["groups"][0]["leader"])
-        if "--clock-jump-wait" not in leader.flags:
-            leader.flags["--clock-jump-wait"] = 1
-            leader.stop()
-            leader.start()
         return instants_in(fleet("backup", tmp_path / "file", *PATIENTLY).stderr)[0] > time.time() + 3000
 
     for server in fleet.servers:
