@@ -12,6 +12,9 @@ namespace {
 
 using Kind = walk::Change::Kind;
 
+// Long enough for a request to try every way to its group, and to learn the right one.
+constexpr Duration kLeastTimeoutAfterRefusal = 5s;
+
 // Each answer may bring a window of rows, and lengthens a turn of its server. So most servers are
 // left alone at any time (journal/backups-of-one-instant.md).
 size_t most_beginnings_at_once(const routing::Directory& directory, bool with_rows) {
@@ -122,6 +125,7 @@ bool ChangeReader::is_at_one_instant() const {
 
 void ChangeReader::pause(bool is_paused) {
   if (!std::exchange(is_paused_, is_paused) || is_paused) return;
+  for (auto& [group, refusal] : standing_refusals_) refusal.given_at = engine_.timers().now();
   begin_more();
   for (const GroupId group : std::exchange(put_off_, {})) read(group);
   tick();
@@ -146,8 +150,22 @@ void ChangeReader::tick() {
   timers.at(timers.now() + options_.interval, [this, alive = std::weak_ptr(alive_)] {
     if (alive.expired()) return;
     is_tick_set_ = false;
+    if (!is_paused_) repeat_refusals();
     tick();
   });
+}
+
+Duration ChangeReader::timeout() const {
+  return options_.timeout.value_or(engine_.settings().options.timeout);
+}
+
+void ChangeReader::repeat_refusals() {
+  const Instant now = engine_.timers().now();
+  for (auto& [group, refusal] : standing_refusals_) {
+    if (now - refusal.given_at < timeout()) continue;
+    refusal.given_at = now;
+    listener_.failed(refusal.result);
+  }
 }
 
 // The routes are only hints, by which several groups are asked at once.
@@ -237,7 +255,7 @@ void ChangeReader::read(GroupId group) {
                                    std::bind_front(&ChangeReader::take_answer, this, ++requests_,
                                                    group, std::ref(*next.leg)),
                                    failures_[group]),
-      options_.timeout);
+      standing_refusals_.contains(group) ? kLeastTimeoutAfterRefusal : timeout());
 }
 
 void ChangeReader::take_answer(uint64_t request, GroupId group, Leg& leg, const Result& result,
@@ -247,8 +265,11 @@ void ChangeReader::take_answer(uint64_t request, GroupId group, Leg& leg, const 
     reading_.erase(group);
     refused_.push_back(group);
     failures_[group]++;
+    if (timeout() < kLeastTimeoutAfterRefusal)
+      standing_refusals_[group] = {result, engine_.timers().now()};
     return listener_.failed(result);
   }
+  standing_refusals_.erase(group);
   const bool was_unchecked = std::exchange(leg.is_unchecked, false);
   if (was_unchecked) unchecked_legs_--;
   std::set<GroupId> to_ask;

@@ -102,6 +102,8 @@ class ChangeReader {
 
  private:
   void tick();
+  Duration timeout() const;
+  void repeat_refusals();
   void begin_more();
   // Returns false if no more may be begun at once.
   bool begin_at(const std::string& key, const std::string& high);
@@ -136,6 +138,13 @@ class ChangeReader {
   // These are asked first, since a busy server refuses the last questions of a packet.
   std::vector<GroupId> refused_;
   std::map<GroupId, size_t> failures_;
+  // If the timeout is short, a request that follows a refusal gets longer. Meanwhile the listener
+  // is given that refusal again after each timeout.
+  struct Refusal {
+    Result result;
+    Instant given_at;
+  };
+  std::map<GroupId, Refusal> standing_refusals_;
   std::vector<walk::Change> changes_;
   // The engine outlives this, and its calls and timers watch this pointer.
   const std::shared_ptr<bool> alive_ = std::make_shared<bool>();

@@ -147,6 +147,22 @@ TEST_P(WatchStory, ARefusalLosesNothingThatOtherGroupsAnswered) {
   second.disarm();
 }
 
+TEST_P(WatchStory, AWatcherGetsOnThoughEachAnswerTakesLongerThanItsTimeout) {
+  alice.settings.options.timeout = 60ms;
+  alice.restart();
+  changes();
+  bob.put("a1", "sold");
+  cluster.world().fabric.conditions().least_delay = 40ms;
+  cluster.world().fabric.conditions().most_delay = 40ms;
+  size_t seen = 0;
+  for (int call = 0; call < 30 && seen == 0; call++) {
+    const Instant began = cluster.now();
+    seen += next().changes.size();
+    EXPECT_LT(cluster.now() - began, 200ms);
+  }
+  EXPECT_EQ(seen, 1);
+}
+
 TEST_P(WatchStory, NothingIsKeptOnceNobodyWatches) {
   bob.put("a1", "kept");
   EXPECT_GT(most_bytes_kept_by_a_server(), 0);
