@@ -65,6 +65,7 @@ class Group {
   }
   // Frees some of the stream's memory, which is no part of the state. It must hold some.
   void drop_oldest_changes() { stream_.drop_oldest(); }
+  void drop_oldest_attachment() { stream_.drop_oldest_attachment(); }
   // Where a load stops depends on the shape of the tree. So one that is replayed on another tree
   // must not stop, or it could leave out rows that its caller was told had been stored.
   void never_stop_loads() { stops_loads_ = false; }
@@ -184,7 +185,7 @@ class Group {
   pb::Restores unfinished_restores_;
   uint64_t fence_ = 0;
   bool is_closed_ = false;
-  ChangeStream stream_{nodes_, owned_branches_};
+  ChangeStream stream_{nodes_, owned_branches_, level_};
   // These are not part of the state.
   UntouchedSlices untouched_slices_;
   WriteApplier applier_{{.nodes = nodes_,

@@ -30,6 +30,9 @@ struct Change {
     // changes are not in the stream.
     kMovedAway,
     kGap,
+    // This one never leaves a server. It stands for the retimes in its attachment
+    // (group/change_log.h). If it has none, it is a gap for those who read retimes.
+    kRetimedRange,
   };
 
   Kind kind = Kind::kPut;
