@@ -221,9 +221,13 @@ void Homes::explain_refusal(const pb::Continuation& continuation, pb::Reply& rep
   outages_.explain(continuation, reply);
   // Otherwise every attempt might take the same wrong way, and run out of hops here.
   const replica::Replica* member = move_channel_.member_of(GroupId{continuation.group()});
-  if (continuation.detoured() && member != nullptr && member->group() != kTopGroup &&
-      !awaits_leader(member->group())) {
+  if (!continuation.detoured()) return;
+  if (member != nullptr && member->group() != kTopGroup && !awaits_leader(member->group())) {
     describe_leader(*member, *reply.mutable_leader());
+  } else if (const replica::Replica* top = replicas_.find(kTopGroup);
+             member == nullptr && top != nullptr && top->leads()) {
+    // The hops were spent on the way to the top branch.
+    describe_leader(*top, *reply.mutable_leader());
   }
 }
 
