@@ -83,12 +83,18 @@ def test_a_directory_that_another_server_holds(cluster):
     assert_one_sentence(serve(held, f"127.0.0.1:{free_ports(1)}", cluster.addresses), held)
 
 
-def test_a_directory_that_belongs_to_another_cluster(cluster, new_cluster, key):
-    other = new_cluster()
-    other("put", key, "theirs")
-    other.down()
+def test_a_directory_that_belongs_to_another_cluster(cluster, new_fleet, key):
+    other = new_fleet()
+    other("put", key, "theirs", "--timeout", TIMEOUT_S)
+    other.kill(*other.servers)
     stray = other.servers[0]
-    assert "cluster" in serve(stray["dir"], stray["address"], cluster.addresses).stderr.splitlines()[-1]
+    stray.flags["--join"] = cluster.addresses
+    stray.start()
+    wait_until(lambda: "is in another cluster" in stray.log())
+    for server in other.servers[1:]:
+        server.start()
+    other.await_health()
+    assert other("get", key, "--timeout", TIMEOUT_S).stdout == "theirs\n"
 
     assert len(cluster.status()["servers"]) == 3
     cluster("get", key, expect=NO)

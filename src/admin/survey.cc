@@ -22,8 +22,13 @@ void Survey::receive(PeerId from, const pb::ControlMessage& message) {
       ask_for_directory(from);
     }
   } else if (message.has_directory_answer()) {
-    if (!message.directory_answer().initialised()) uninitialised_.insert(from);
     const pb::Directory& offered = message.directory_answer().directory();
+    if (!found_cluster()) {
+      choice_.note_answer(transport_.dialled_address(), offered.cluster());
+      choice_.note_directory(offered);
+      choice_.note_failed_links(transport_);
+      if (offered.cluster() != choice_.chosen()) return;
+    }
     if (offered.version() <= directory_.version() || !balance::is_well_formed(offered)) return;
     directory_ = offered;
     newest_version_ = std::max(newest_version_, offered.version());
@@ -48,6 +53,7 @@ void Survey::ask() {
 }
 
 std::optional<ClusterStatus> Survey::conclude() {
+  if (!found_cluster()) choice_.note_failed_links(transport_);
   if (!asked_at_) return std::nullopt;
   const bool held_up = is_held_up();
   bool complete = directory_.version() == newest_version_;
@@ -66,9 +72,10 @@ std::optional<ClusterStatus> Survey::conclude() {
 }
 
 bool Survey::found_no_cluster() const {
-  return !found_cluster() && !uninitialised_.empty() &&
-         (uninitialised_.size() >= settings_.cluster.size() ||
-          clock_.now() >= began_ + settings_.answer_timeout);
+  if (found_cluster()) return false;
+  return choice_.is_disputed() ||
+         (choice_.finds_only_free_servers() &&
+          (choice_.have_all_answered() || clock_.now() >= began_ + settings_.answer_timeout));
 }
 
 bool Survey::is_held_up() const {

@@ -11,6 +11,7 @@
 
 #include "admin/admin.h"
 #include "net/transport.h"
+#include "routing/cluster_choice.h"
 
 namespace roamtree::admin {
 
@@ -30,8 +31,11 @@ class Survey {
 
   const pb::Directory& directory() const { return directory_; }
   bool found_cluster() const { return directory_.version() != 0; }
-  // Whether servers answer, and none that does belongs to a cluster.
+  // Whether servers answer, and either none that does belongs to a cluster, or they belong to two.
   bool found_no_cluster() const;
+  // A sentence on why no cluster is found though servers answer; otherwise "".
+  std::string obstacle() const { return found_cluster() ? "" : choice_.obstacle(); }
+  const routing::ClusterChoice& choice() const { return choice_; }
   // Whether this process has been so slow in this round that it may have caused links to fail.
   bool is_held_up() const;
 
@@ -45,6 +49,7 @@ class Survey {
   const Clock& clock_;
   const Network& network_;
   net::Transport& transport_;
+  routing::ClusterChoice choice_{settings_.cluster, clock_};
   uint32_t activity_seconds_ = 0;
   uint32_t most_keys_per_second_ = 0;
   pb::Directory directory_;
@@ -52,7 +57,6 @@ class Survey {
   // The first round ends by this time, so that its answers are reported however short the
   // operator's timeout is, unless it is held up.
   Instant first_due_ = began_ + settings_.timeout;
-  std::set<PeerId> uninitialised_;
 
   // Empty between rounds.
   std::optional<Instant> asked_at_;

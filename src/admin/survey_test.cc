@@ -28,6 +28,10 @@ struct SurveyTest : testing::Test {
     pb::ControlMessage message;
     message.mutable_directory_answer()->set_initialised(true);
     *message.mutable_directory_answer()->mutable_directory() = directory;
+    pb::Packet packet;
+    packet.set_sender(raw(server(0)));
+    transport.open(transport.connect(transport.introduce(settings.cluster[0])),
+                   packet.SerializeAsString());
     survey.receive(server(0), message);
   }
 
@@ -49,7 +53,7 @@ struct SurveyTest : testing::Test {
   }
 
   const pb::Directory directory = balance::found_cluster(0xabc, balance::make_servers(3), 1);
-  const AdminSettings settings{.timeout = 10s};
+  const AdminSettings settings{.cluster = {directory.servers(0).address()}, .timeout = 10s};
   FakeLoop loop;
   net::Transport transport{loop, loop, PeerId{7}};
   Survey survey{settings, loop, loop, transport};

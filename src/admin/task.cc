@@ -34,6 +34,9 @@ class InitTask final : public AdminTask {
   void ask() override {
     const std::vector<std::string>& servers = context_.settings.cluster;
     if (context_.survey.found_cluster() || servers.empty()) return;
+    if (context_.survey.choice().is_disputed()) {
+      return finish(Outcome::kRefused, context_.survey.obstacle());
+    }
     const Instant now = context_.clock.now();
     if (now - heard_at_ > context_.settings.answer_timeout) {
       founder_ = (founder_ + 1) % servers.size();
@@ -134,8 +137,8 @@ class DrainTask final : public AdminTask {
 }  // namespace
 
 AdminResult AdminTask::give_up() const {
-  if (context_.survey.found_no_cluster()) {
-    return {Outcome::kRefused, "These servers belong to no cluster yet; run `roamtree init`."};
+  if (std::string obstacle = context_.survey.obstacle(); !obstacle.empty()) {
+    return {Outcome::kRefused, std::move(obstacle)};
   }
   if (context_.survey.is_held_up()) {
     return {Outcome::kRefused,

@@ -93,7 +93,14 @@ bool Discovery::has_gone_back_to(const pb::Directory& offered) {
   return std::exchange(contradicted_version_, own) == own;
 }
 
+bool Discovery::is_of_chosen_cluster(const pb::DirectoryAnswer& answer) {
+  choice_.note_answer(transport_.dialled_address(), answer.directory().cluster());
+  choice_.note_directory(answer.directory());
+  return answer.directory().cluster() == choice_.chosen();
+}
+
 void Discovery::receive(pb::DirectoryAnswer& answer, PeerId from) {
+  if (!directory_.known() && !is_of_chosen_cluster(answer)) return;
   heard_uninitialised_ = !answer.initialised();
   if (heard_uninitialised_) return;
   const bool has_gone_back = has_gone_back_to(answer.directory());
@@ -148,7 +155,10 @@ Instant Discovery::turn() {
     wanted_ = true;
     ask(directory_.any_server(random_), now);
   }
-  if (!directory_.known()) hang_up_if_silent(now);
+  if (!directory_.known()) {
+    hang_up_if_silent(now);
+    if (choice_.has_candidate()) return poll_addresses(now);
+  }
   const bool calls_wait = !directory_.known() || is_awaited_;
   const Duration pause = calls_wait ? kFirstDiscoveryPause : kRefreshPause;
   const bool waiting = last_asked_ != kNobody && now < asked_at_ + pause;
@@ -157,6 +167,16 @@ Instant Discovery::turn() {
 
   ask(choose_server(), now);
   return now + pause;
+}
+
+// A cluster has answered, but does not account for every address. A directory is taken only as it
+// arrives, so the cluster is asked once more when it has been chosen.
+Instant Discovery::poll_addresses(Instant now) {
+  choice_.note_failed_links(transport_);
+  const bool has_just_chosen = choice_.chosen() != 0 && !std::exchange(had_chosen_, true);
+  if (now < poll_at_ && !has_just_chosen) return poll_at_;
+  for (const std::string& address : choice_.worth_asking()) ask(transport_.introduce(address), now);
+  return poll_at_ = now + (choice_.is_disputed() ? kRefreshPause : kFirstDiscoveryPause);
 }
 
 // A given address may stand for several servers, and have led to one that is paused.
@@ -243,9 +263,11 @@ std::string Discovery::failure_message() const {
         "have; restart this program only if its cluster was created afresh on purpose.",
         transport_.other_cluster_address(), transport_.cluster());
   }
-  if (heard_uninitialised_) {
-    return directory_.known() ? "Only servers that are in no cluster answer; see `roamtree status`."
-                              : "The cluster has not been created yet; run `roamtree init`.";
+  if (heard_uninitialised_ && directory_.known()) {
+    return "Only servers that are in no cluster answer; see `roamtree status`.";
+  }
+  if (std::string obstacle = choice_.obstacle(); !obstacle.empty() && !directory_.known()) {
+    return obstacle;
   }
   if (std::string refusal = transport_.last_refusal(); !refusal.empty()) return refusal;
   constexpr size_t kMostNamed = 8;

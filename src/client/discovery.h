@@ -1,5 +1,5 @@
 // A client's first contact with the cluster, and its later queries for the directory, which lists
-// the servers and groups.
+// the servers and groups. routing/cluster_choice.h decides which cluster that is.
 //
 // Each answer also tells the cluster's time. Request IDs are dated by that time, so a wrong wall
 // clock on the client changes no result. The wall clock is a second opinion: while the two differ,
@@ -13,6 +13,7 @@
 
 #include "base/random.h"
 #include "net/transport.h"
+#include "routing/cluster_choice.h"
 #include "routing/directory.h"
 #include "routing/relays.h"
 
@@ -66,10 +67,14 @@ class Discovery {
   // Whether another cluster has answered since the client's own last did. The client never goes
   // over to it, since that cluster has none of the writes that were acknowledged to the client.
   bool finds_other_cluster() const;
+  // Whether the given addresses lead to two clusters, so that the client has taken neither.
+  bool finds_two_clusters() const { return !directory_.known() && choice_.is_disputed(); }
   // A sentence for the user on why the cluster does not answer.
   std::string failure_message() const;
 
  private:
+  bool is_of_chosen_cluster(const pb::DirectoryAnswer& answer);
+  Instant poll_addresses(Instant now);
   bool has_gone_back_to(const pb::Directory& offered);
   void take_time(WallTime told, PeerId from);
   void hang_up_if_silent(Instant now);
@@ -82,6 +87,7 @@ class Discovery {
   Random& random_;
   net::Transport& transport_;
   routing::Directory& directory_;
+  routing::ClusterChoice choice_{addresses_, clock_};
 
   bool wanted_ = true;
   bool in_use_ = false;
@@ -107,6 +113,8 @@ class Discovery {
   std::map<PeerId, Instant> asked_at_of_;
   Instant promptly_answered_at_{};
   // Until the first directory comes.
+  Instant poll_at_{};
+  bool had_chosen_ = false;
   Instant hang_up_at_ = kNever;
   Duration silence_allowed_{};
   WallTime time_when_answered_{};

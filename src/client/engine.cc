@@ -105,6 +105,7 @@ void Engine::receive(LinkId from, std::string_view bytes) {
     if (!message.has_directory_answer() || (was_known && is_of_earlier_era)) continue;
     discovery_.receive(*message.mutable_directory_answer(), PeerId{packet->sender()});
     walker_.relays().follow_directory();
+    if (discovery_.finds_two_clusters()) starting_ = pending_calls_.serials();
     if (was_known || !directory_.known()) continue;
     // Until now the client did not know that the packet was from its own cluster.
     transport_.note_era(Era{packet->era()});

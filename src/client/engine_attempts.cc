@@ -82,7 +82,11 @@ void Engine::launch(PendingCall& pending) {
                                   directory_.get().feature_level() >= raw(kCarefulLoads));
   }
   if (pending.call->is_empty()) return finish(pending, Outcome::kDone, "");
-  if (!directory_.known()) return pending_calls_.set_timer(pending, pending.deadline);
+  if (!directory_.known()) {
+    if (!discovery_.finds_two_clusters())
+      return pending_calls_.set_timer(pending, pending.deadline);
+    return finish(pending, Outcome::kRefused, discovery_.failure_message());
+  }
   discovery_.keep_fresh();
   pending.name_by(drawn_);
   if (directory_.get().feature_level() >= raw(kNonces)) {

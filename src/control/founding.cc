@@ -61,12 +61,11 @@ Founding::Founding(const ControlSettings& settings, const Clock& clock, Random& 
       identity_(identity),
       gossip_(gossip) {}
 
-void Founding::add_participants(const auto& addresses, Reason reason) {
+void Founding::add_participants(const auto& addresses, bool are_earlier_founders) {
   for (const std::string& address : addresses) {
     if (address.empty() || address == settings_.address) continue;
     if (poll_->participants.size() >= balance::kMaxServers) return;
-    Participant& participant = poll_->participants[address];
-    participant.reason = std::max(participant.reason, reason);
+    poll_->participants[address].is_earlier_founder |= are_earlier_founders;
   }
 }
 
@@ -82,9 +81,9 @@ pb::Verdict Founding::request(const pb::InitRequest& request) {
   if (!poll_ || poll_->replicas != replicas) {
     poll_ = Poll{.nonce = random_.next(), .began = clock_.now(), .replicas = replicas};
     poll_->free[settings_.address] = settings_.self();
-    add_participants(gossip_.join(), Reason::kListed);
-    add_participants(request.servers(), Reason::kListed);
-    add_participants(identity_.founders(), Reason::kEarlierFounder);
+    add_participants(gossip_.join());
+    add_participants(request.servers());
+    add_participants(identity_.founders(), /*are_earlier_founders=*/true);
   }
   pb::Verdict progress = evaluate();
   if (progress.kind() == pb::Verdict::REFUSED) poll_.reset();
@@ -126,9 +125,9 @@ void Founding::receive(PeerId from, const pb::RollAnswer& answer) {
   poll_->free[answer.server().address()] = answer.server();
   participant->second.founders_stored = std::ranges::count_if(
       answer.founders(), [&](const std::string& address) { return poll_->free.contains(address); });
-  add_participants(answer.join(), Reason::kListed);
-  add_participants(answer.heard(), Reason::kHeardFrom);
-  add_participants(answer.founders(), Reason::kEarlierFounder);
+  add_participants(answer.join());
+  add_participants(answer.heard());
+  add_participants(answer.founders(), /*are_earlier_founders=*/true);
 }
 
 void Founding::tick() {
@@ -137,7 +136,7 @@ void Founding::tick() {
     poll_.reset();
     return;
   }
-  add_participants(std::views::keys(gossip_.heard()), Reason::kHeardFrom);
+  add_participants(std::views::keys(gossip_.heard()));
   if (evaluate().kind() == pb::Verdict::DONE) {
     const std::vector<std::string> slow = yet_to_store();
     if (slow.empty()) return found();
@@ -189,19 +188,9 @@ pb::Verdict Founding::evaluate() const {
   const Duration age = clock_.now() - poll_->began;
   const bool is_early = age < settings_.join_timeout;
   const int machines = count_machines();
-  // A majority of the --join list must answer, so that the two sides of a partition cannot both go
-  // ahead.
-  const auto silent = std::ranges::count_if(gossip_.join(), [&](const auto& address) {
-    return !poll_->participants.at(address).answered;
-  });
-  const bool enough = machines >= poll_->replicas &&
-                      static_cast<size_t>(silent) * 2 < std::max<size_t>(settings_.join.size(), 1);
   for (const auto& [address, participant] : poll_->participants) {
     if (participant.answered) continue;
-    if (participant.reason == Reason::kEarlierFounder) return waiting_for_founder(address);
-    if (participant.reason == Reason::kHeardFrom || is_early || !enough) {
-      return waiting_for(address);
-    }
+    return participant.is_earlier_founder ? waiting_for_founder(address) : waiting_for(address);
   }
   if (machines < poll_->replicas) {
     return verdict(

@@ -1,7 +1,8 @@
 // Creates a cluster. The server that `roamtree init` asks becomes the coordinator of a poll
 // (pb::RollCall): it asks every server that it knows of whether that server is free, meaning in no
 // cluster yet. If all are free, it draws up the first directory. The cluster exists from the moment
-// that this directory is on the coordinator's disk.
+// that this directory is on the coordinator's disk. Every one of them must answer, since a silent
+// server may hold a cluster.
 //
 // Two polls that share a server never both succeed. Each answer names the servers that its sender
 // has heard from, including the coordinators of other polls, and those servers must answer too. So
@@ -36,11 +37,8 @@ class Founding {
   void tick();
 
  private:
-  // Why an address is polled, from the weakest reason to the strongest. A silent server may be left
-  // out of the cluster only if its reason is kListed.
-  enum class Reason : uint8_t { kListed, kHeardFrom, kEarlierFounder };
   struct Participant {
-    Reason reason = Reason::kListed;
+    bool is_earlier_founder = false;
     bool answered = false;
     // How many of the poll's free servers this server has recorded on its disk as founders.
     size_t founders_stored = 0;
@@ -57,7 +55,7 @@ class Founding {
     Instant taken_at = kNever;
   };
 
-  void add_participants(const auto& addresses, Reason reason);
+  void add_participants(const auto& addresses, bool are_earlier_founders = false);
   void ask(const std::string& address, bool with_founders);
   // The servers that have answered, but do not yet have all the founders on their disks.
   std::vector<std::string> yet_to_store() const;

@@ -23,6 +23,25 @@ const Bound kMostContacts{"contacts that are greeted in turn", 16, /*least=*/3};
 // How long a server that was heard from is remembered, in units of join_timeout. A founding poll
 // relies on its coordinator being remembered for as long as the poll lasts.
 constexpr int kHeardLife = 10;
+// Strangers could otherwise fill the log, and the memory.
+constexpr size_t kMostWarnings = 32;
+
+std::vector<std::string> others_to_join(const ControlSettings& settings) {
+  std::vector<std::string> others;
+  for (const std::string& address : settings.join) {
+    if (address != settings.address && std::ranges::count(others, address) == 0) {
+      others.push_back(address);
+    }
+  }
+  return others;
+}
+
+// A server chooses once in its life, so it can wait. Its own cluster may be about to greet it.
+routing::ChoiceTimeouts timeouts_of(const ControlSettings& settings) {
+  return {.with_majority = settings.join_timeout / 2,
+          .without_majority = settings.join_timeout,
+          .least_without_majority = settings.join_timeout};
+}
 
 }  // namespace
 
@@ -35,12 +54,9 @@ Gossip::Gossip(const ControlSettings& settings, const Clock& clock, Random& rand
       transport_(transport),
       directory_(directory),
       identity_(identity),
-      replicas_(replicas) {
-  for (const std::string& address : settings.join) {
-    if (address != settings.address && std::ranges::count(join_, address) == 0) {
-      join_.push_back(address);
-    }
-  }
+      replicas_(replicas),
+      join_(others_to_join(settings)),
+      choice_(join_, clock, timeouts_of(settings)) {
   if (const auto stored = identity_.load()) {
     use(*stored);
     transport_.lineage() = identity_.lineage();
@@ -56,6 +72,8 @@ void Gossip::receive(PeerId from, const pb::Hello& hello) {
     pb::Hello& answer = hello_to(from);
     answer.set_dialled(hello.dialled());
     answer.set_is_answer(true);
+  } else if (!directory_.known()) {
+    choice_.note_answer(hello.dialled(), hello.cluster());
   } else if (std::ranges::count(join_, hello.dialled()) != 0) {
     check_join_server(hello);
   }
@@ -80,10 +98,38 @@ void Gossip::receive(PeerId from, const pb::DirectoryAnswer& answer) {
   if (offered.version() <= directory_.get().version() || !balance::is_well_formed(offered)) {
     return;
   }
-  // A stray greeting does not draw a new server into a cluster that it was not meant for.
-  const bool is_meant = std::ranges::count(std::views::values(join_servers_), from) != 0 ||
-                        balance::find_server(offered, transport_.self()) != nullptr;
-  if (directory_.known() || (is_meant && recover_lineage(from, offered.cluster()))) adopt(offered);
+  if (directory_.known() || (is_meant_for(offered) && recover_lineage(from, offered.cluster()))) {
+    adopt(offered);
+  }
+}
+
+// What is on the disk says more than any address: replicas whose server has lost its identity, or
+// the servers with which this one has agreed to found a cluster.
+bool Gossip::is_meant_for(const pb::Directory& offered) {
+  const auto is_listed = [&](const std::string& address) {
+    return balance::find_server(offered, server_id(address)) != nullptr;
+  };
+  const std::set<std::string>& founders = identity_.founders();
+  choice_.note_directory(offered);
+  if (choice_.chosen() == offered.cluster() || replicas_.has_data_of(offered.cluster()) ||
+      (!founders.empty() && std::ranges::all_of(founders, is_listed))) {
+    return true;
+  }
+  if (choice_.is_disputed()) {
+    warn_once("This server joins no cluster until --join is corrected. " + choice_.obstacle());
+  } else if (is_listed(settings_.address) && !choice_.has_answered(offered.cluster())) {
+    warn_once(fmt::format(
+        "Cluster {:016x} has had a server at this address, but has not answered at any --join "
+        "address. If this server is meant for it, add one of its running servers to --join.",
+        offered.cluster()));
+  }
+  return false;
+}
+
+void Gossip::warn_once(const std::string& warning) {
+  if (warnings_.size() < kMostWarnings && warnings_.insert(warning).second) {
+    spdlog::warn("{}", warning);
+  }
 }
 
 // A server that has lost its identity opens no replica until it has joined again. With no lineage,
@@ -243,22 +289,16 @@ void Gossip::note_where_it_led(const pb::Hello& hello) {
   }
 }
 
+// The disk says which cluster this server is in, whoever has those addresses now.
 void Gossip::check_join_server(const pb::Hello& answer) {
-  join_servers_[answer.dialled()] = server_id(answer.server().address());
-  if (clock_.now() >= check_join_until_ || answer.cluster() == 0) return;
   if (answer.cluster() == transport_.cluster()) {
     check_join_until_ = {};
-    return;
+  } else if (answer.cluster() != 0) {
+    warn_once(fmt::format(
+        "This data directory belongs to cluster {:016x}, but {} is in another cluster, {:016x}; "
+        "correct --join, and the addresses that clients are given.",
+        transport_.cluster(), answer.dialled(), answer.cluster()));
   }
-  // One address in the list may have passed to another cluster without this server being wrong.
-  foreign_join_.insert(answer.dialled());
-  if (foreign_join_.size() * 2 <= join_.size()) return;
-  fatal_error_ = {
-      store::Status::kFatal,
-      fmt::format(
-          "This data directory belongs to another cluster than {} does; correct --join, or use an "
-          "empty directory.",
-          answer.dialled())};
 }
 
 // An old directory's neighbours may all have gone, and nobody greets an unlisted server.

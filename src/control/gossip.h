@@ -3,6 +3,8 @@
 // Servers greet each other with the version that they hold, and whoever is behind asks for the
 // newer one. A directory is made only by a founding or by group 0's log, so the highest version is
 // always right. A server belongs to a cluster only once its disk says so, and then for good.
+// Until then its --join addresses decide which cluster it enters (routing/cluster_choice.h). That a
+// cluster lists the server's own address counts for nothing, since addresses are used again.
 #pragma once
 
 #include <map>
@@ -15,6 +17,7 @@
 #include "control/settings.h"
 #include "net/transport.h"
 #include "replica/host.h"
+#include "routing/cluster_choice.h"
 #include "routing/directory.h"
 
 namespace roamtree::control {
@@ -48,6 +51,8 @@ class Gossip {
   const store::Status& fatal_error() const;
 
  private:
+  bool is_meant_for(const pb::Directory& offered);
+  void warn_once(const std::string& warning);
   bool has_lineage_changed() const;
   bool recover_lineage(PeerId from, uint64_t cluster);
   bool must_wait_to_join(const pb::Directory& directory);
@@ -70,15 +75,13 @@ class Gossip {
   Identity& identity_;
   const replica::Host& replicas_;
 
-  std::vector<std::string> join_;
+  const std::vector<std::string> join_;
   size_t next_join_ = 0;
-  // The server that last answered at each --join address.
-  std::map<std::string, PeerId> join_servers_;
-  // Until this time, a server whose disk already belongs to a cluster checks that the --join
-  // addresses lead to the same cluster.
+  routing::ClusterChoice choice_;
+  // Until this time, a server whose disk already belongs to a cluster greets its --join addresses,
+  // unless one of that cluster answers.
   Instant check_join_until_{};
-  // The --join addresses at which another cluster has answered.
-  std::set<std::string> foreign_join_;
+  std::set<std::string> warnings_;
   // The --join addresses that have led to this server, or to one of another name that is not in its
   // cluster. Each is soon dialled afresh.
   std::map<std::string, Instant> astray_since_;

@@ -94,6 +94,11 @@ pb::Packet* PacketOpener::open(LinkId from, std::string_view bytes, Instant now)
   return &packet;
 }
 
+const std::string& PacketOpener::dialled_address() const {
+  const auto link = links_.find(incoming_from_);
+  return address_of(link == links_.end() ? kNobody : link->second.dialled);
+}
+
 std::optional<FeatureLevel> PacketOpener::feature_level_of(PeerId server) const {
   const auto found = peers_.find(server);
   return found == peers_.end() ? std::nullopt : found->second->feature_level;

@@ -51,6 +51,9 @@ class PacketOpener : public Peers {
   // The lineage in the packet that was opened last. It is merged only if this server knows its
   // cluster.
   const pb::Lineage& senders_lineage() { return incoming_.packet().lineage(); }
+  // The address that was dialled to reach the sender of that packet, which may be an alias of its
+  // own. It is "" if the sender dialled.
+  const std::string& dialled_address() const;
 
   // Parses a packet, all but its continuations and replies, and notes where its sender can be
   // reached. The result lasts until the next call. Null, with the link closed, if it is malformed,

@@ -119,6 +119,14 @@ Era Host::latest_era_on_disk(uint64_t cluster) const {
   return era_of(raw(latest));
 }
 
+bool Host::has_data_of(uint64_t cluster) const {
+  return std::ranges::any_of(slots_, [&](const auto& each) {
+    const Slot& slot = each.second;
+    return slot.origin.log.owner.cluster == cluster ||
+           (slot.opened && slot.opened->ok() && slot.opened->value.cluster == cluster);
+  });
+}
+
 void Host::create(GroupId group, std::vector<PeerId> members, bool may_found) {
   if (!failure_.ok()) return;
   const auto [place, is_new] = slots_.try_emplace(group);

@@ -52,6 +52,8 @@ class Host {
   const DiskRoom& disk_room() const { return context_.room; }
   // Before any is open: the latest era that a replica of this cluster on the disk has entered.
   Era latest_era_on_disk(uint64_t cluster) const;
+  // Before any is open: whether a replica on the disk is of this cluster.
+  bool has_data_of(uint64_t cluster) const;
 
   // Creates an empty replica of the group, unless one exists. Either way, gives the replica its
   // raft::Hint: which `members` to ask, and whether it may found the group if they all turn out to

@@ -195,7 +195,7 @@ TEST_F(ControlPlaneTest, RacingInitsFoundOneCluster) {
   }
 }
 
-TEST_F(ControlPlaneTest, OnlyOneSideOfAPartitionCanFound) {
+TEST_F(ControlPlaneTest, NeitherSideOfAPartitionCanFound) {
   for (size_t index = 0; index < 7; index++) cluster.push_back(address_of(index));
   for (size_t index = 0; index < 7; index++) add(cluster);
   for (size_t few = 0; few < 3; few++) {
@@ -206,8 +206,9 @@ TEST_F(ControlPlaneTest, OnlyOneSideOfAPartitionCanFound) {
   }
   for (Machine& machine : machines) start(machine);
   EXPECT_THAT(init({cluster[0]}).message, HasSubstr("does not answer"));
-  EXPECT_EQ(init({cluster[6]}).status.servers.size(), 4);
+  EXPECT_THAT(init({cluster[6]}).message, HasSubstr("does not answer"));
   world.fabric.heal_all();
+  EXPECT_EQ(init({cluster[6]}).outcome, Outcome::kDone);
   await([](const auto& seen) { return seen.servers.size() == 7 && seen.healthy(); });
 }
 
@@ -231,7 +232,7 @@ TEST_F(ControlPlaneTest, AServerStopsOnAnotherAddressesDisk) {
   EXPECT_THAT(copy.server->fatal_error().value().sentence, HasSubstr("--listen " + cluster[1]));
 }
 
-TEST_F(ControlPlaneTest, AServerStopsIfJoinLeadsToAnotherClusterButNotForAStray) {
+TEST_F(ControlPlaneTest, AServerStaysInItsClusterWhoeverHasItsJoinAddresses) {
   const Addresses theirs = start_cluster(3);
   const Addresses ours = start_cluster(3);
   Machine& machine = machines[5];
@@ -242,12 +243,11 @@ TEST_F(ControlPlaneTest, AServerStopsIfJoinLeadsToAnotherClusterButNotForAStray)
   EXPECT_FALSE(machine.server->fatal_error());
 
   kill(machine);
-  const auto identity = machine.drive.identity;
   machine.settings.control_plane.join = theirs;
   start(machine);
   world.scheduler.run_for(1s);
-  EXPECT_THAT(machine.server->fatal_error().value().sentence, HasSubstr("another cluster"));
-  EXPECT_EQ(machine.drive.identity, identity);
+  EXPECT_FALSE(machine.server->fatal_error());
+  EXPECT_EQ(cluster_of(5), await(is_settled).cluster);
   EXPECT_FALSE(machines[0].server->fatal_error());
   EXPECT_EQ(ask(theirs, &admin::Admin::status).status.servers.size(), 3);
 }
@@ -257,7 +257,8 @@ TEST_F(ControlPlaneTest, EverythingRestartsWithOneDiskEmptyOrDamaged) {
   const uint64_t id = cluster_of(0);
   for (const bool wipe : {true, false}) {
     for (Machine& machine : machines) kill(machine);
-    // The first server joins only itself, so the others must find it.
+    // A damaged disk still names its cluster, so the others can find it. An empty one needs --join.
+    machines[0].settings.control_plane.join = wipe ? cluster : Addresses{cluster[0]};
     if (wipe) machines[0].drive = {};
     if (!wipe) machines[0].drive.rot_identity();
     for (Machine& machine : machines) start(machine);
