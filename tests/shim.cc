@@ -114,11 +114,12 @@ ssize_t pread(int file, void* bytes, size_t size, off_t offset) {
     errno = EIO;
     return -1;
   }
+  const bool is_direct = (fcntl(file, F_GETFL) & O_DIRECT) != 0;
   const auto is_bad = [&](const std::string& page) {
     return access((path + ".bad-" + page).c_str(), F_OK) == 0;
   };
-  if (path.find("/quarantine/") != std::string::npos && path.ends_with(".lmdb") &&
-      (is_bad("all") || is_bad(std::to_string(offset / 4096)))) {
+  if (path.ends_with(".lmdb") && (is_bad("all") || (is_direct && is_bad("past-the-cache")) ||
+                                  is_bad(std::to_string(offset / 4096)))) {
     errno = EIO;
     return -1;
   }

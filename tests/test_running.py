@@ -201,4 +201,5 @@ def test_a_rescue_of_a_lost_majority(new_fleet):
     fleet.await_health()
     survivor.kill()
     assert fleet("dump").stdout == rows
-    fleet("verify", "--timeout", TIMEOUT_S)
+    partial = fleet("verify", "--timeout", TIMEOUT_S, expect=REFUSED)
+    assert "groups agree. Servers that are down, and were left out: 1." in partial.stderr

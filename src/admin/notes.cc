@@ -200,6 +200,12 @@ void NoteWriter::on_members() {
         server, groups_in_words(groups));
   }
   for (const auto& [wait, groups] : found_.recovering) note("{}", in_words(wait, groups));
+  for (const auto& [server, groups] : found_.unread) {
+    note(
+        "{} has yet to read all its data of {}, which may be damaged. Wait for that before you "
+        "touch another server; its log says if the disk fails.",
+        server, groups_in_words(groups));
+  }
 }
 
 void NoteWriter::on_the_cluster() {

@@ -39,6 +39,7 @@ struct Findings {
   // The same, where the other voter may lack commits.
   std::map<std::string, std::vector<GroupId>> last_voter_down;
   std::map<std::string, std::vector<GroupId>> stuck;
+  std::map<std::string, std::vector<GroupId>> unread;
   std::map<std::string, std::vector<GroupId>> demoted;
   std::map<std::string, std::vector<GroupId>> superseded;
   // Groups with no majority, keyed by a server that is up, is awaited, and has no replica open.

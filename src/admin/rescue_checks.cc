@@ -72,4 +72,15 @@ std::string find_running_lost_server(const ClusterStatus& status,
   return running;
 }
 
+std::string find_unread_copy(const ClusterStatus& status) {
+  for (const ClusterStatus::Group& group : status.groups) {
+    if (group.has_majority || group.unread.empty()) continue;
+    return fmt::format(
+        "{} has yet to read all its data of group {}; run this again once `roamtree status` no "
+        "longer says so.",
+        group.unread.front(), raw(group.id));
+  }
+  return "";
+}
+
 }  // namespace roamtree::admin

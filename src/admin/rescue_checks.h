@@ -19,4 +19,7 @@ std::string check_lost_servers(const ClusterStatus& status, const std::vector<st
 std::string find_running_lost_server(const ClusterStatus& status,
                                      const std::vector<std::string>& lost);
 
+// Names a copy that a rescue could choose, and that may still turn out to be damaged; or is "".
+std::string find_unread_copy(const ClusterStatus& status);
+
 }  // namespace roamtree::admin

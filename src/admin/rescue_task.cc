@@ -74,6 +74,7 @@ class RescueTask final : public AdminTask {
 
   AdminResult give_up() const override {
     if (!running_.empty()) return {Outcome::kRefused, running_};
+    if (!unread_.empty()) return {Outcome::kRefused, unread_};
     if (ownership_ && !ownership_->is_done()) return {Outcome::kRefused, kOwnershipUnknown};
     for (const GroupSalvage& salvage : std::views::values(plan_.salvages)) {
       if (const std::string error = salvage.read_error(); !error.empty()) {
@@ -103,6 +104,8 @@ class RescueTask final : public AdminTask {
       if (!problem.empty() && context_.clock.now() < began_ + 2 * kLatelyHeard) return false;
     }
     if (problem.empty()) problem = status.describe_sides();
+    unread_ = find_unread_copy(status);
+    if (problem.empty() && !unread_.empty()) return false;
     if (problem.empty()) problem = choose_survivors(status, era);
     // Keys with two owners are looked for only once every group has a leader.
     if (problem == kNothingToRescue && awaits_election(status)) return false;
@@ -362,6 +365,8 @@ class RescueTask final : public AdminTask {
   const Instant began_ = context_.clock.now();
   // Says which lost server was still heard in the last survey, if any was.
   std::string running_;
+  // Likewise, which copy had yet to be read.
+  std::string unread_;
   // Empty until the request has been found sound.
   std::optional<Era> era_;
   uint64_t id_ = 0;

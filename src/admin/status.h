@@ -28,7 +28,7 @@ struct ClusterStatus {
     bool draining = false;
     // The newest level that this server offers, or the cluster's level if the server is down.
     uint32_t feature_level = 0;
-    // Every group that it is in would carry on without it.
+    // Every group that it is in has a majority of sound replicas without it.
     bool safe_to_stop = false;
     // Totals over all its replicas.
     uint64_t keys = 0;
@@ -82,7 +82,9 @@ struct ClusterStatus {
     std::vector<std::string> leaving;
     // The servers whose replicas have yet to receive a whole copy, or are being sent a new one.
     std::vector<std::string> incomplete;
-    // How many replicas are up, vote and keep up.
+    // The members and leavers whose replicas have yet to read their stores.
+    std::vector<std::string> unread;
+    // How many replicas are sound (base/soundness.h).
     uint32_t healthy_replicas = 0;
     uint64_t keys = 0;
     uint64_t bytes = 0;

@@ -52,6 +52,15 @@ TEST_F(StatusTest, ANewGroupThatWaitsForAMemberKeepsNoKeyFromBeingServed) {
   EXPECT_FALSE(summarise(directory, answers).healthy());
 }
 
+TEST_F(StatusTest, AServerThatDoesNotAnswerIsNotSafeToStopIfItsGroupsNeedIt) {
+  const auto& members = directory.groups(1).members();
+  answers.erase(PeerId{members[1]});
+  answers.erase(PeerId{members[2]});
+  for (const auto& server : summarise(directory, answers).servers) {
+    EXPECT_TRUE(server.up || !server.safe_to_stop) << server.address;
+  }
+}
+
 TEST_F(StatusTest, IsNotHealthyWhileTwoVotersShareAMachine) {
   const auto& members = directory.groups(1).members();
   for (pb::Directory::Server& server : *directory.mutable_servers()) {
@@ -163,7 +172,8 @@ TEST_F(StatusTest, ALeaderThatHasNotMissedItsFollowerYetDoesNotMakeItHealthy) {
   answers.erase(server_id(address(2)));
   const ClusterStatus status = summarise(directory, answers);
   EXPECT_EQ(status.under_replicated, std::vector({GroupId{1}, GroupId{2}, GroupId{3}}));
-  EXPECT_EQ(safe_to_stop(), std::vector({false, false, true, true, true, true}));
+  // The silent server may still be leading its own group.
+  EXPECT_EQ(safe_to_stop(), std::vector({false, false, false, true, true, true}));
 }
 
 TEST_F(StatusTest, SpeaksOfARescueOnlyWhenNoElectionCanSucceed) {

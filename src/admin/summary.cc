@@ -6,6 +6,7 @@
 #include <set>
 
 #include "admin/notes.h"
+#include "admin/sound_replicas.h"
 #include "admin/status.h"
 #include "balance/layout.h"
 #include "balance/settings.h"
@@ -32,13 +33,13 @@ class Summary {
   ClusterStatus take() { return std::move(status_); }
 
  private:
-  using Replicas = std::map<PeerId, const pb::ReplicaReport*>;
+  using Replicas = ReplicaReports;
 
   void add_server(const pb::Directory::Server& listed, const pb::ServerStatus* answer);
   void add_group(const pb::Directory::Group& listed);
   size_t count_machines(const std::set<PeerId>& servers) const;
   void find_needed_servers(const pb::Directory::Group& listed, const pb::ReplicaReport& best,
-                           const std::set<PeerId>& healthy);
+                           const std::set<PeerId>& sound);
   void find_best_copy(ClusterStatus::Group& group);
   void find_damaged_copies(const pb::Directory::Group& listed, ClusterStatus::Group& group);
   void find_waits(const pb::Directory::Group& listed, const pb::ReplicaReport& best,
@@ -166,29 +167,33 @@ void Summary::add_group(const pb::Directory::Group& listed) {
     if (member.caught_up() || member.stored_chunks() == 0) continue;
     group.incomplete.push_back(address_of(member.server()));
   }
-  std::set<PeerId> healthy;
+  int voting = 0;
   for (const auto& [server, replica] : replicas) {
     if (replica->last_index() != 0 && era_of(replica->term()) < group.leaders_era) {
       group.outdated.push_back(address_of(raw(server)));
     }
     if (replica->refilling()) group.incomplete.push_back(address_of(raw(server)));
+    if (replica->store_is_unread() && balance::names(listed, server)) {
+      group.unread.push_back(address_of(raw(server)));
+      found_.unread[group.unread.back()].push_back(group.id);
+    }
     if (replica->stuck()) {
       found_.stuck[address_of(raw(server))].push_back(group.id);
       continue;
     }
     const bool keeps_up = !report.serving() || std::ranges::count(report.in_step(), raw(server));
     if (keeps_up && !replica->recovering() && std::ranges::count(report.voters(), raw(server))) {
-      healthy.insert(server);
+      voting++;
     }
   }
-  group.healthy_replicas = healthy.size();
-  if (count_machines(healthy) < group_size_) {
+  const std::set<PeerId> sound = sound_replicas(report, replicas);
+  group.healthy_replicas = sound.size();
+  if (count_machines(sound) < group_size_) {
     status_.under_replicated.push_back(group.id);
-    if (healthy.size() >= group_size_) found_.on_few_machines.push_back(group.id);
+    if (sound.size() >= group_size_) found_.on_few_machines.push_back(group.id);
   }
-  find_needed_servers(listed, report, healthy);
-  group.has_majority =
-      report.serving() || healthy.size() > static_cast<size_t>(report.voters_size() / 2);
+  find_needed_servers(listed, report, sound);
+  group.has_majority = report.serving() || voting > report.voters_size() / 2;
   const auto has_stopped = [&](const auto& each) {
     return each.second->may_lack_commits() && balance::names(listed, each.first);
   };
@@ -234,18 +239,17 @@ size_t Summary::count_machines(const std::set<PeerId>& servers) const {
 
 // A voter that is short of room does not count, unless the group cannot grow as it is.
 void Summary::find_needed_servers(const pb::Directory::Group& listed, const pb::ReplicaReport& best,
-                                  const std::set<PeerId>& healthy) {
-  const GroupId id{listed.id()};
-  const size_t majority = std::max<size_t>(best.voters_size(), group_size_) / 2 + 1;
-  std::set<PeerId> with_room = healthy;
+                                  const std::set<PeerId>& sound) {
+  const size_t size = std::max<size_t>(best.voters_size(), group_size_);
+  std::set<PeerId> with_room = sound;
   for (const uint64_t voter : best.short_of_room()) {
     with_room.erase(PeerId{voter});
     found_.short_of_room.insert(address_of(voter));
   }
-  const std::set<PeerId>& counted = with_room.size() < majority ? healthy : with_room;
-  for (const auto& [server, replica] : replicas_[id]) {
-    if (balance::names(listed, server) && counted.size() - counted.count(server) < majority) {
-      status_.servers[places_.at(server)].safe_to_stop = false;
+  const std::set<PeerId>& counted = with_room.size() > size / 2 ? with_room : sound;
+  for (const auto& [server, place] : places_) {
+    if (balance::names(listed, server) && !are_majority_without(server, counted, size)) {
+      status_.servers[place].safe_to_stop = false;
     }
   }
 }

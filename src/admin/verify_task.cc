@@ -1,13 +1,17 @@
 // `roamtree verify`. The homes check the tree a stretch at a time. Then each group logs an audit,
 // at which every replica takes a digest of its state: at one index of one log, they must agree.
+// Then every replica reads its store (admin/store_check.h). The command succeeds only if each group
+// had all its replicas sound (base/soundness.h), so that an operator may rely on it.
 // Meanwhile the groups say which keys they hold, since a walk sees only one owner of each.
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "admin/ownership_check.h"
+#include "admin/store_check.h"
 #include "admin/task.h"
 #include "base/bound.h"
 #include "base/keys.h"
@@ -18,6 +22,8 @@ namespace {
 
 // Few audits run at once, because each reads a whole group on all its servers.
 const Bound kAuditsAtOnce{"audits at once", 4, /*least=*/1};
+// Replicas that are being copied are awaited for 5 s of the usual timeout.
+constexpr int kWaitsForCopiesInTimeout = 6;
 
 class VerifyTask final : public AdminTask {
  public:
@@ -44,6 +50,7 @@ class VerifyTask final : public AdminTask {
   void ask_replicas(GroupId group, Audit& audit);
   // Returns whether all replicas have answered for the same entry. Ends the task if they disagree.
   bool compare(GroupId group, const Audit& audit);
+  std::string findings() const;
   void report(const std::string& line);
 
   client::Engine& engine_;
@@ -58,6 +65,11 @@ class VerifyTask final : public AdminTask {
   bool tree_checked_ = false;
   std::map<GroupId, Audit> audits_;
   std::set<GroupId> audited_;
+  // The groups that lack a sound replica as of the last survey, and those that did at their audits.
+  std::set<GroupId> lacking_;
+  std::set<GroupId> partly_audited_;
+  Instant copies_due_ = kNever;
+  StoreCheck stores_{context_};
   OwnershipCheck ownership_{context_};
 };
 
@@ -69,6 +81,7 @@ void VerifyTask::surveyed(const ClusterStatus& status) {
   }
   std::set<std::string> missed;
   incomplete_replicas_ = 0;
+  lacking_ = {status.under_replicated.begin(), status.under_replicated.end()};
   for (const ClusterStatus::Group& group : status.groups) {
     if (!group.founded && group.id > kFirstGroup) continue;
     std::vector<std::string>& up = replicas_[group.id];
@@ -83,12 +96,20 @@ void VerifyTask::surveyed(const ClusterStatus& status) {
         up.push_back(member);
       }
     }
+    if (up.size() < group.members.size()) lacking_.insert(group.id);
+    const bool has_healed = !lacking_.contains(group.id) && partly_audited_.erase(group.id) != 0;
+    if (stores_.forget_unless_among(group.id, up) || has_healed) audited_.erase(group.id);
   }
   servers_down_ = missed.size();
   ownership_.surveyed(status);
   const auto is_retired = [&](const auto& entry) { return !status.lists(entry.first); };
+  for (const auto& entry : replicas_ | std::views::filter(is_retired)) {
+    stores_.forget_unless_among(entry.first, {});
+    partly_audited_.erase(entry.first);
+  }
   std::erase_if(replicas_, is_retired);
-  if (std::erase_if(audits_, is_retired) != 0) return begin_audits();
+  std::erase_if(audits_, is_retired);
+  if (tree_checked_) return begin_audits();
   finish_if_done();
 }
 
@@ -132,7 +153,17 @@ void VerifyTask::finish_if_done() {
                                             "Run `roamtree rescue` to give each key one owner.",
                                             disputes));
   }
-  if (!tree_checked_ || !audits_.empty()) return;
+  if (!tree_checked_ || !audits_.empty() || !stores_.is_done()) return;
+  if (partly_audited_.empty()) return finish(Outcome::kDone, findings());
+  // A replica that is up may be sound in a moment, but a copy may take hours.
+  const Instant now = context_.clock.now();
+  copies_due_ = std::min(copies_due_, now + context_.settings.timeout / kWaitsForCopiesInTimeout);
+  if (servers_down_ != 0 || (incomplete_replicas_ != 0 && now >= copies_due_)) {
+    finish(Outcome::kRefused, findings());
+  }
+}
+
+std::string VerifyTask::findings() const {
   std::string message = fmt::format(
       "The tree is sound: {} keys in {} leaves of {} bytes on average. "
       "The replicas of all {} groups agree.",
@@ -144,11 +175,16 @@ void VerifyTask::finish_if_done() {
     message += fmt::format(" Replicas that are still being copied, and were left out: {}.",
                            incomplete_replicas_);
   }
-  finish(Outcome::kDone, std::move(message));
+  if (!partly_audited_.empty()) {
+    message += fmt::format(" But {} of the groups lack a sound replica; see `roamtree status`.",
+                           partly_audited_.size());
+  }
+  return message;
 }
 
 void VerifyTask::ask() {
   for (auto& [group, audit] : audits_) ask_replicas(group, audit);
+  stores_.ask();
 }
 
 void VerifyTask::ask_replicas(GroupId group, Audit& audit) {
@@ -173,11 +209,19 @@ void VerifyTask::receive(PeerId from, const pb::ControlMessage& message) {
   }
   if (!message.has_audit_answer()) return;
   const pb::AuditAnswer& answer = message.audit_answer();
+  if (answer.has_is_sound()) {
+    if (stores_.receive(from, answer)) report("Reading the replicas from their disks");
+    return finish_if_done();
+  }
   const GroupId group{answer.group()};
   const auto audit = audits_.find(group);
   if (audit == audits_.end() || answer.nonce() != audit->second.nonce) return;
   audit->second.answers[from] = answer;
   if (!compare(group, audit->second)) return;
+  for (const std::string& address : replicas_[group]) {
+    if (audit->second.answers[server_id(address)].reads_on_request()) stores_.add(group, address);
+  }
+  if (lacking_.contains(group)) partly_audited_.insert(group);
   audits_.erase(audit);
   audited_.insert(group);
   report(
@@ -212,7 +256,14 @@ AdminResult VerifyTask::give_up() const {
   if (!tree_checked_) {
     return {Outcome::kRefused, "Part of the tree has no home that answers; see `roamtree status`."};
   }
-  if (audits_.empty()) return {Outcome::kRefused, kOwnershipUnknown};
+  if (audits_.empty() && !stores_.is_done()) {
+    return {Outcome::kRefused,
+            fmt::format("The tree is sound, but {} is not known to be; see `roamtree status`.",
+                        stores_.describe_awaited())};
+  }
+  if (audits_.empty()) {
+    return {Outcome::kRefused, ownership_.is_done() ? findings() : kOwnershipUnknown};
+  }
   return {Outcome::kRefused,
           fmt::format("The tree is sound, but the replicas of group {} could not be compared; see "
                       "`roamtree status`.",

@@ -31,6 +31,7 @@ ControlPlane::ControlPlane(const ControlSettings& settings, const Clock& clock, 
       slow_server_detector_(settings_, clock, transport, host),
       replica_reconciler_(settings_, clock, host, transport, directory, graceful_shutdown_,
                           slow_server_detector_),
+      former_replicas_(clock, host, transport, directory),
       planner_(settings_, clock, random, host, directory, gossip_),
       callers_(random, transport, directory),
       takeovers_(transport, host, directory, callers_),
@@ -95,6 +96,8 @@ void ControlPlane::receive(PeerId from, const pb::ControlMessage& message) {
     case pb::ControlMessage::kStatusQuery:
       *answer(from).mutable_server_status() = status(message.status_query());
       return;
+    case pb::ControlMessage::kServerStatus:
+      return former_replicas_.receive(from, message.server_status());
     case pb::ControlMessage::kAuditQuery:
       *answer(from).mutable_audit_answer() = replica_reconciler_.audit(message.audit_query());
       return;
@@ -154,7 +157,9 @@ void ControlPlane::tick(Instant due) {
   slow_server_detector_.tick(due, last_turn_, transport_.meter().signal().busy);
   planner_.tick();
   reporter_.tick();
-  replica_reconciler_.tick(reporter_.directory_is_current() && !identity_.is_saving());
+  const bool directory_is_current = reporter_.directory_is_current() && !identity_.is_saving();
+  replica_reconciler_.tick(directory_is_current);
+  if (directory_is_current) former_replicas_.tick();
 }
 
 pb::ServerStatus ControlPlane::status(const pb::StatusQuery& query) const {

@@ -10,6 +10,7 @@
 #include <string>
 #include <utility>
 
+#include "control/former_replicas.h"
 #include "control/founding.h"
 #include "control/gossip.h"
 #include "control/graceful_shutdown.h"
@@ -65,6 +66,7 @@ class ControlPlane {
   GracefulShutdown graceful_shutdown_;
   SlowServerDetector slow_server_detector_;
   ReplicaReconciler replica_reconciler_;
+  FormerReplicas former_replicas_;
   PlannerRunner planner_;
   Callers callers_;
   Takeovers takeovers_;

@@ -5,8 +5,10 @@
 
 #include <algorithm>
 
+#include "admin/sound_replicas.h"
 #include "base/probes.h"
 #include "control/peers.h"
+#include "control/reporter.h"
 
 namespace roamtree::control {
 namespace {
@@ -75,10 +77,7 @@ std::vector<GroupId> GracefulShutdown::groups_in_need() const {
     const std::vector<PeerId>& voters = replica->members();
     const bool counts = std::ranges::count(voters, transport_.self()) != 0 &&
                         replica->status().role != raft::Role::kRecovering;
-    const auto answer = spared_.find(replica->leader());
-    const bool is_spared = answer != spared_.end() &&
-                           std::ranges::count(answer->second.groups(), raw(replica->group())) != 0;
-    if (counts && !is_spared &&
+    if (counts && !is_spared(*replica) &&
         std::ranges::any_of(voters, [&](PeerId voter) { return is_staying(voter); })) {
       in_need.push_back(replica->group());
     }
@@ -86,12 +85,36 @@ std::vector<GroupId> GracefulShutdown::groups_in_need() const {
   return in_need;
 }
 
+// An older program sends no reports, so the leader's word is all that is known of its replica.
+bool GracefulShutdown::is_spared(const replica::Replica& replica) const {
+  const uint32_t group = raw(replica.group());
+  const auto leaders = spared_.find(replica.leader());
+  if (leaders == spared_.end() || std::ranges::count(leaders->second.groups(), group) == 0) {
+    return false;
+  }
+  if (leaders->second.replicas().empty()) return true;
+  admin::ReplicaReports reports;
+  for (const auto& [peer, answer] : spared_) {
+    const auto report = std::ranges::find(answer.replicas(), group, &pb::ReplicaReport::group);
+    if (report != answer.replicas().end()) reports[peer] = &*report;
+    if (answer.replicas().empty()) reports[peer] = &pb::ReplicaReport::default_instance();
+  }
+  const auto leader = reports.find(replica.leader());
+  return leader != reports.end() &&
+         admin::are_majority_without(transport_.self(),
+                                     admin::sound_replicas(*leader->second, reports),
+                                     leader->second->voters_size());
+}
+
 void GracefulShutdown::receive(PeerId from, const pb::Leaving& /*leaving*/) {
   if (transport_.address_of(from).empty()) return;
   const Instant now = clock_.now();
   others_[from] = {.since = std::min(leaving_since(from), now), .heard_at = now};
   pb::Spared& answer = *transport_.to(from).add_control()->mutable_spared();
-  for (const replica::Replica* replica : host_.replicas()) {
+  for (replica::Replica* replica : host_.replicas()) {
+    if (std::ranges::count(replica->hint().members, from) != 0) {
+      *answer.add_replicas() = describe(*replica);
+    }
     if (replica->can_serve() && can_spare(*replica, from)) answer.add_groups(raw(replica->group()));
   }
 }

@@ -2,7 +2,8 @@
 //
 //   1. It says again and again that it is leaving, so that nobody hands it a group.
 //   2. It hands each group that it leads to a member that stays.
-//   3. Each leader tells it when the group would keep a healthy majority without it.
+//   3. Each leader tells it when the group could commit without it. It also waits until its peers'
+//      reports show a majority of sound replicas (base/soundness.h) without its own.
 //   4. It tells its clients to turn elsewhere, and passes on what they had already sent.
 //
 // All of this saves time, and none is needed for a right answer: it may be cut short anywhere.
@@ -43,6 +44,7 @@ class GracefulShutdown {
   void announce();
   void hand_over(replica::Replica& replica);
   std::vector<GroupId> groups_in_need() const;
+  bool is_spared(const replica::Replica& replica) const;
   bool can_spare(const replica::Replica& replica, PeerId leaver) const;
   bool is_staying(PeerId server) const;
   Instant leaving_since(PeerId server) const;

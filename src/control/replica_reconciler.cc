@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "balance/layout.h"
-#include "base/era.h"
 #include "base/probes.h"
 #include "home/group_state_machine.h"
 
@@ -21,23 +20,6 @@ bool awaits_an_anchor(const replica::Replica& replica, const net::Transport& tra
                   std::ranges::count(timekeeping->anchors(), raw(voter),
                                      &pb::Timekeeping::Anchor::member) == 0;
          });
-}
-
-// Whether the replica holds keys, and has not seen its group give them all away. A replica applies
-// nothing after a restart until it hears a leader, so its log counts too.
-bool may_hold_last_copy(const replica::Replica& replica) {
-  const group::Group& group = home::group_of(replica);
-  if (group.is_closed()) return false;
-  bool has_keys = group.branch_count() != 0;
-  pb::Command command;
-  for (replica::LogIndex index = replica.applied_index(); index < replica.last_index();) {
-    const raft::Entry& entry = replica.entry(++index);
-    if (!raft::is_command(entry.kind) || group::is_batch(entry.data)) continue;
-    if (!group::Group::parse(entry.data, command)) continue;
-    if (command.has_close()) return false;
-    has_keys |= command.has_adopt();
-  }
-  return has_keys;
 }
 
 // A leader that keeps losing its group waits up to 2^4 times the usual timeout for it.
@@ -86,8 +68,6 @@ ReplicaReconciler::ReplicaReconciler(const ControlSettings& settings, const Cloc
 
 void ReplicaReconciler::tick(bool directory_is_current) {
   if (version_ != directory_.get().version()) create_replicas();
-  // Until a store has been opened, it may be another group's or another cluster's.
-  if (directory_is_current && host_.has_started()) destroy_replicas();
   const auto are_apart = [&](PeerId one, PeerId other) {
     return !domains_.contains(one) || !domains_.contains(other) ||
            domains_.at(one) != domains_.at(other);
@@ -114,6 +94,14 @@ pb::AuditAnswer ReplicaReconciler::audit(const pb::AuditQuery& query) {
   const auto assignment = assignments_.find(GroupId{query.group()});
   if (replica == nullptr || assignment == assignments_.end()) return answer;
 
+  answer.set_reads_on_request(true);
+  if (query.has_read_within_ms()) {
+    const Instant since = clock_.now() - query.read_within_ms() * 1ms;
+    replica->read_store(since);
+    answer.set_is_sound(replica->has_read_store(since) && replica->soundness().holds());
+    answer.set_bytes_read(host_.bytes_scrubbed_at_full_speed());
+    return answer;
+  }
   const auto& last = home::GroupStateMachine::of(*replica).last_audit();
   if (last.nonce == query.nonce()) {
     answer.set_nonce(last.nonce);
@@ -149,35 +137,6 @@ void ReplicaReconciler::create_replicas() {
     host_.create(id, std::move(members), !group.founded());
   }
   host_.forget_vanished();
-}
-
-void ReplicaReconciler::destroy_replicas() {
-  for (const GroupId group : host_.groups()) {
-    if (assignments_.contains(group)) continue;
-    if (has_missed_a_rescue(group)) {
-      // The next tick finds an empty replica, and leaves the quarantined one to the operator.
-      host_.withdraw(group, "A rescue has carried on from another server's copy.");
-      continue;
-    }
-    const replica::Replica* replica = host_.find(group);
-    if (directory_.is_retired(group) && replica != nullptr && may_hold_last_copy(*replica)) {
-      RT_REACHED("retirement: a replica that had missed it was set aside");
-      host_.withdraw(group, "The group has been retired, and this copy is from before that.");
-      continue;
-    }
-    RT_REACHED("control: a replica that had moved away was deleted");
-    spdlog::info("Deleting the replica of group {}, which has moved away.", raw(group));
-    host_.destroy(group);
-  }
-}
-
-bool ReplicaReconciler::has_missed_a_rescue(GroupId group) const {
-  const replica::Replica* replica = host_.find(group);
-  const pb::Directory::Group* listed = balance::find_group(directory_.get(), group);
-  // A group that may hold keys leaves the directory only if a rescue revives an older directory.
-  const Era era = listed != nullptr ? Era{listed->era()} : era_of(directory_.get().version());
-  return replica != nullptr && !replica->is_empty() &&
-         (era_of(raw(replica->term())) < era || replica->is_halted());
 }
 
 // If this server is slow, transfers the group's leadership to a much faster member, and returns

@@ -4,6 +4,7 @@
 // changing a group's members, waits until the planner has said that the copy is the newest: an old
 // one, from an old disk or a lagging peer, would undo what came after it. Both also wait until the
 // copy is on the disk, so that no restart makes a deleted replica again from an older one.
+// control/former_replicas.h does the deleting.
 #pragma once
 
 #include <map>
@@ -48,8 +49,6 @@ class ReplicaReconciler {
   };
 
   void create_replicas();
-  void destroy_replicas();
-  bool has_missed_a_rescue(GroupId group) const;
   bool hand_over_if_slow(replica::Replica& replica, Assignment& assignment);
   void return_leadership(replica::Replica& replica, Assignment& assignment);
 

@@ -53,6 +53,7 @@ pb::ReplicaReport describe(replica::Replica& replica) {
   report.set_recovering(status.role == raft::Role::kRecovering);
   for (const PeerId member : status.waiting_for) report.add_waiting_for(raw(member));
   report.set_refilling(!status.established);
+  report.set_store_is_unread(!replica.has_read_store());
   report.set_superseded(status.superseded);
   report.set_may_lack_commits(status.may_lack_commits);
   if (!report.serving()) report.set_leaderless_ms(status.leaderless_for / 1ms);

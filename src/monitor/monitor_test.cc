@@ -45,19 +45,26 @@ TEST(Health, MeansThatTheLoopTakesTurnsOrHasYetToBegin) {
   std::filesystem::remove_all(directory);
 }
 
-TEST(Readiness, NeedsEveryReplicaCaughtUpAndLed) {
+TEST(Readiness, NeedsEveryReplicaSound) {
   ServerSnapshot snapshot;
   EXPECT_THAT(snapshot.obstacles(), ElementsAre(HasSubstr("no cluster")));
   snapshot.is_listed = true;
-  snapshot.replicas = {
-      {.group = GroupId{1}, .status = {.role = raft::Role::kLeader}, .serving = true},
-      {.group = GroupId{2}, .status = {.role = raft::Role::kFollower, .leader = PeerId{7}}}};
+  const Soundness sound{true, true, true, true, true};
+  snapshot.replicas = {{.group = GroupId{1}, .soundness = sound},
+                       {.group = GroupId{2}, .soundness = sound}};
   EXPECT_THAT(snapshot.obstacles(), IsEmpty());
+  for (const auto& [part, words] : {std::pair(&Soundness::votes, "does not vote"),
+                                    std::pair(&Soundness::is_in_step, "is behind"),
+                                    std::pair(&Soundness::has_read_store, "yet to read")}) {
+    snapshot.replicas[0].soundness.*part = false;
+    EXPECT_THAT(snapshot.obstacles(), ElementsAre(HasSubstr(words)));
+    snapshot.replicas[0].soundness = sound;
+  }
 
   snapshot.draining = true;
   snapshot.unopened = {GroupId{3}};
-  snapshot.replicas[0].serving = false;
-  snapshot.replicas[1].status.role = raft::Role::kRecovering;
+  snapshot.replicas[0].soundness.is_led = false;
+  snapshot.replicas[1].soundness.has_recovered = false;
   EXPECT_THAT(snapshot.obstacles(),
               ElementsAre(HasSubstr("drained"), HasSubstr("3 is being opened"),
                           HasSubstr("no leader in group 1"), HasSubstr("2 is catching up")));

@@ -8,10 +8,21 @@
 #include "home/group_state_machine.h"
 
 namespace roamtree::monitor {
+namespace {
 
-bool ServerSnapshot::Replica::has_leader() const {
-  return serving || (status.role == raft::Role::kFollower && status.leader != kNobody);
+std::string explain(const Soundness& unsound, GroupId group) {
+  const std::string replica = fmt::format("Its replica of group {}", raw(group));
+  if (unsound.has_recovered && !unsound.is_led) {
+    return fmt::format("It knows of no leader in group {}.", raw(group));
+  }
+  if (!unsound.has_recovered || !unsound.votes) {
+    return replica + " is catching up, and does not vote yet.";
+  }
+  return replica +
+         (unsound.is_in_step ? " has yet to read all its data." : " is behind its leader.");
 }
+
+}  // namespace
 
 ServerSnapshot ServerSnapshot::of(server::Server& server, PeerId self) {
   const replica::Host& host = server.replicas();
@@ -44,6 +55,7 @@ ServerSnapshot ServerSnapshot::of(server::Server& server, PeerId self) {
     const group::Group& group = home::group_of(*replica);
     snapshot.replicas.push_back({.group = id,
                                  .status = replica->status(),
+                                 .soundness = replica->soundness(),
                                  .serving = replica->can_serve(),
                                  .rows = id == kTopGroup ? 0 : group.rows(),
                                  .branches = group.branch_count(),
@@ -68,12 +80,7 @@ std::vector<std::string> ServerSnapshot::obstacles() const {
     found.push_back(fmt::format("Its replica of group {} is being opened.", raw(group)));
   }
   for (const Replica& replica : replicas) {
-    if (replica.status.role == raft::Role::kRecovering) {
-      found.push_back(fmt::format("Its replica of group {} is catching up, and does not vote yet.",
-                                  raw(replica.group)));
-    } else if (!replica.has_leader()) {
-      found.push_back(fmt::format("It knows of no leader in group {}.", raw(replica.group)));
-    }
+    if (!replica.soundness.holds()) found.push_back(explain(replica.soundness, replica.group));
   }
   return found;
 }

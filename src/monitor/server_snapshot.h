@@ -13,6 +13,7 @@ struct ServerSnapshot {
   struct Replica {
     GroupId group{};
     replica::Status status;
+    Soundness soundness;
     // It leads, and could answer a read now.
     bool serving = false;
     uint64_t rows = 0;
@@ -20,15 +21,13 @@ struct ServerSnapshot {
     uint64_t pins = 0;
     uint64_t commits = 0;
     Duration scrub_age{};
-
-    bool has_leader() const;
   };
 
   // Call it on the server's thread, between turns. Its cost grows only with the number of groups.
   static ServerSnapshot of(server::Server& server, PeerId self);
 
   // Sentences on why the server is not ready. There are none if it is in a cluster to stay, and
-  // each replica that it should hold is open, has caught up since it started, and has a leader.
+  // each replica that it should hold is sound (base/soundness.h).
   std::vector<std::string> obstacles() const;
 
   // Keyed by the names that `roamtree status --json` gives them.

@@ -103,7 +103,7 @@ constexpr Permission kPermissions[] = {
     {kOperator, "DrainRequest", "address"},
     {kOperator, "StatusQuery", "activity"},
     {kOperator, "ActivityQuery", "seconds keys_per_second"},
-    {kOperator, "AuditQuery", "group nonce"},
+    {kOperator, "AuditQuery", "group nonce read_within_ms"},
     {kOperator, "Rescue", "group era revive freeze settle give_up"},
     {kOperator, "Rescue.Revive", "directory last_term"},
     {kOperator, "RescueNotice", "rescues"},

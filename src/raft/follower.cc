@@ -29,6 +29,7 @@ void Follower::receive(PeerId from, const pb::RaftMessage::Append& append) {
     if (merged.outcome == Merged::kMatches) matched_ = std::max(matched_, merged.position.index);
     if (merged.outcome == Merged::kMismatch) retry_from = merged.position;
   }
+  note_commit(Index{append.entries().commit()});
   if (append.stamp() >= stamp_) {
     stamp_ = append.stamp();
     check_on(PeerId{append.suspect()});
@@ -41,6 +42,14 @@ void Follower::receive(PeerId from, const pb::RaftMessage::Append& append) {
   // Normally the reply leaves when the disk is done. But the lease must not wait for a slow disk.
   const bool at_once = append.reply_at_once() || retry_from.has_value() || matched_ <= log.synced();
   reply_by_ = std::min(reply_by_, state_.now + (at_once ? 0s : state_.settings.heartbeat / 4));
+}
+
+void Follower::note_commit(Index commit) {
+  const Index stored = std::min(matched_, state_.log.synced());
+  if (stored >= commit || !awaited_commit_) awaited_commit_ = {commit, state_.now};
+  if (stored < awaited_commit_->first) return;
+  in_step_until_ = awaited_commit_->second + state_.settings.election_min;
+  awaited_commit_ = {commit, state_.now};
 }
 
 void Follower::check_on(PeerId suspect) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "raft/election_timer.h"
 #include "raft/state.h"
@@ -23,6 +24,8 @@ class Follower {
 
   PeerId leader() const { return leader_; }
   bool hears_leader() const { return leader_ != kNobody && state_.now < state_.promised_until; }
+  // Whether the disk holds what the leader had committed an election timeout ago.
+  bool is_in_step(Instant now) const { return now < in_step_until_; }
 
   Instant deadline() const { return std::min(election_timer_.deadline(), reply_by_); }
   bool has_timed_out();
@@ -37,6 +40,7 @@ class Follower {
   bool stands_still() const { return state_.now < still_until_; }
 
  private:
+  void note_commit(Index commit);
   void check_on(PeerId suspect);
   bool defends_suspect() const;
 
@@ -49,6 +53,9 @@ class Follower {
   Instant still_until_{};
   // The log is known to match the leader's up to here.
   Index matched_{};
+  // A commit index that the disk has yet to reach, and when the leader told it.
+  std::optional<std::pair<Index, Instant>> awaited_commit_;
+  Instant in_step_until_ = Instant::min();
   int64_t stamp_ = INT64_MIN;
   // Set if the append with that stamp failed the consistency check: the earliest position to retry
   // from that has been found since the last reply.

@@ -636,6 +636,11 @@ bool Raft::has_leader() const {
   return recovering() ? recovering()->follower->hears_leader() : is_leader();
 }
 
+bool Raft::is_in_step(Instant now) const {
+  const auto* follower = std::get_if<Follower>(&role_);
+  return follower != nullptr ? follower->is_in_step(now) : is_leader();
+}
+
 uint64_t Raft::term_digest() const {
   const auto* follower = std::get_if<Follower>(&role_);
   if (follower == nullptr || follower->leader() == kNobody || !membership().is_voter(state_.self)) {

@@ -192,6 +192,8 @@ class Raft {
   PeerId leader() const;
   // Whether this replica leads, or has heard from a leader within the last lease.
   bool has_leader() const;
+  // Whether this replica leads, or follows and has stored what was committed a moment ago.
+  bool is_in_step(Instant now) const;
   // What this replica says as a witness (raft/term_digest.h). Zero unless it is a voter that has
   // recovered, and follows a leader.
   uint64_t term_digest() const;

@@ -100,6 +100,7 @@ class Host {
   const store::Log& log() const { return context_.log; }
   const QuarantinedReplicas& quarantined() const { return quarantined_; }
   uint64_t bytes_scrubbed() const { return scrubber_.bytes_read(); }
+  uint64_t bytes_scrubbed_at_full_speed() const { return scrubber_.bytes_read_at_full_speed(); }
   Duration scrub_age(GroupId group) const { return scrubber_.age_of(group, context_.clock.now()); }
   // How many replicas have gone into quarantine since the start.
   uint64_t replicas_lost() const { return replicas_lost_; }

@@ -39,6 +39,7 @@ Replica::Replica(Context& context, GroupId group, Origin origin)
       snapshots_(context, group, *store_, raft_, error_handler()),
       applied_(origin.checkpoint.raft.last.index) {
   is_warm_ = (origin.was_warm || context.settings.trust_disk) && raft_.is_established();
+  if (store_->was_read_whole_at_open()) store_read_at_ = opened_at_;
   halt_if_forked();
   note_checkpoint(applied_, origin.checkpoint.stored_bytes, origin.checkpoint.cluster != 0);
   machine_ = context_.make_machine(*this, origin.checkpoint.machine);
@@ -69,6 +70,16 @@ Status Replica::status() const {
           .may_lack_commits = raft_.may_lack_commits(),
           .stored_bytes = stored_bytes_,
           .leaderless_for = context_.clock.now() - had_leader_at_};
+}
+
+Soundness Replica::soundness() const {
+  const PeerId self = context_.transport.self();
+  return {.has_recovered = is_healthy(),
+          .is_led = leads() ? can_serve() || is_followed() : raft_.has_leader(),
+          .votes = raft_.membership().is_voter(self) &&
+                   raft_.snapshot_info(raft_.commit_index()).membership.is_voter(self),
+          .is_in_step = raft_.is_in_step(context_.clock.now()),
+          .has_read_store = has_read_store()};
 }
 
 bool Replica::is_keeping_up() const {

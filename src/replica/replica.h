@@ -6,12 +6,14 @@
 // So the store and Raft's entries can always bring any peer up to date.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "base/soundness.h"
 #include "raft/raft.h"
 #include "replica/checkpoint.h"
 #include "replica/context.h"
@@ -118,6 +120,12 @@ class Replica {
     return snapshots_.chunks_stored_by(peer);
   }
   Status status() const;
+  // As far as the replica itself can tell.
+  Soundness soundness() const;
+  // Whether a pass over the whole node store, begun no earlier than this, has found no damage.
+  bool has_read_store(Instant since = Instant::min()) const { return store_read_at_ >= since; }
+  // Has the scrub make such a pass at full speed, unless it has.
+  void read_store(Instant since) { read_wanted_since_ = std::max(read_wanted_since_, since); }
   bool deserves_token() const { return raft_.deserves_token(); }
   // Whether the group is known not to have been restored as a whole from old disks. That is so once
   // its keys have been checked (home/move/history_check.h), and for as long as any member runs on
@@ -188,6 +196,9 @@ class Replica {
   // Checks about `bytes` more of the store. Damage is reported in `error`, and `done` is then never
   // called.
   void scrub(size_t bytes, store::Done<store::ScrubStep> done);
+  bool must_read_store() const { return !has_read_store(read_wanted_since_); }
+  // Takes the time at which a complete pass began, or nothing if the store cannot be read now.
+  void note_store_read(std::optional<Instant> began) { store_read_at_ = began; }
   void release_unused_room() { store_->release_unused(context_.room.is_short()); }
 
   // ---- For the CheckpointScheduler, after `flush` ----
@@ -265,7 +276,10 @@ class Replica {
   bool announced_full_ = false;
   bool was_superseded_ = false;
   bool is_warm_ = false;
-  Instant had_leader_at_ = context_.clock.now();
+  const Instant opened_at_ = context_.clock.now();
+  Instant had_leader_at_ = opened_at_;
+  std::optional<Instant> store_read_at_;
+  Instant read_wanted_since_ = Instant::min();
 
   LogIndex checkpointed_{};
   uint64_t stored_bytes_ = 0;

@@ -80,13 +80,13 @@ class Damage : public testing::TestWithParam<bool> {
     return !written.ok() && is_damage(written.status);
   }
 
-  // Whether opening the file as `bytes` reports damage. If not, the store must be as good as new.
-  // With saved fingerprints a read or the first scrub may report it instead.
+  // Whether a start on the file as `bytes` reports damage before its replica could count as sound,
+  // with no help from reads. If not, the store must be as good as new.
   bool notices_at_open(std::string_view bytes) {
     const Result<Checkpoint> opened = open_as(bytes);
     if (!opened.ok()) return is_damage(opened.status);
     EXPECT_EQ(opened.value, last);
-    if (GetParam() && (notices_in_reading() || notices_in_scrubbing())) return true;
+    if (!store->was_read_whole_at_open() && notices_in_scrubbing()) return true;
     EXPECT_FALSE(notices_in_use());
     EXPECT_TRUE(rig.open(store).ok());
     return false;

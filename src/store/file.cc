@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <charconv>
 #include <system_error>
@@ -206,6 +207,26 @@ Result<std::vector<uint32_t>> numbered_files(const Path& directory, std::string_
   if (error) return cannot("list", directory, error.value());
   std::ranges::sort(numbers);
   return numbers;
+}
+
+Status check_that_disk_reads(const Path& path) {
+  const auto [opened, file] = File::open(path, O_RDONLY | O_DIRECT);
+  if (!opened.ok()) return opened.may_pass ? opened : Status{};
+  constexpr uint64_t kSamples = 16;
+  std::set<off_t> offsets;
+  for (uint64_t sample = 0; sample < kSamples; sample++) {
+    // A hole is read without the disk.
+    const off_t data =
+        ::lseek(file.descriptor(), static_cast<off_t>(file.size() / kSamples * sample), SEEK_DATA);
+    offsets.insert(std::max<off_t>(data, 0) / off_t{kBlockBytes} * off_t{kBlockBytes});
+  }
+  alignas(kBlockBytes) std::array<char, kBlockBytes> block{};
+  size_t failures = 0;
+  for (const off_t offset : offsets) {
+    if (::pread(file.descriptor(), block.data(), block.size(), offset) >= 0) continue;
+    if (++failures > offsets.size() / 2) return cannot("read", path, errno);
+  }
+  return {};
 }
 
 }  // namespace roamtree::store

@@ -67,6 +67,10 @@ class File {
 // A read is tried this often before its bytes count as unreadable.
 inline constexpr int kReadAttempts = 3;
 
+// Tells a disk that is failing from one with a bad sector. It reads a few blocks from all over the
+// file, past the page cache, and returns kFatal if most of them fail.
+Status check_that_disk_reads(const Path& path);
+
 // Syncs a file, and returns all that is durably in it.
 Result<std::string> load_file(const Path& path);
 // Replaces a file's contents, and does not sync.

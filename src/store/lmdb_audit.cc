@@ -9,6 +9,7 @@
 #include <functional>
 #include <optional>
 #include <ranges>
+#include <span>
 
 #include <absl/container/flat_hash_set.h>
 
@@ -32,6 +33,13 @@ struct BigValue {
   PageNumber page;
   uint32_t size;
   std::string key;
+};
+
+// Consecutive pages that were read at once. There are no bytes if that failed.
+struct Run {
+  PageNumber first = 0;
+  PageNumber end = 0;
+  std::string bytes;
 };
 
 size_t leaf_of(const std::vector<Leaf>& leaves, const std::string& key) {
@@ -164,15 +172,9 @@ class Audit {
 
   bool walk(const Tree& tree, VisitEntry visit) {
     if (!list_leaves(tree)) return false;
-    std::vector<BigValue> big_values;
-    const auto take_cell = [&](const Cell& cell) {
-      if (cell.header.flags != kBigValue) return visit(cell.key, cell.value);
-      big_values.push_back(big_value_of(cell));
-    };
-    if (!read_leaves(std::vector<bool>(leaves_.size(), true), take_cell)) return false;
-    // Nearly all of the file is these, and in this order the kernel reads ahead.
-    std::ranges::sort(big_values, {}, &BigValue::page);
-    return std::ranges::all_of(big_values, [&](auto& big) { return read_big_value(big, visit); });
+    return read_entries(
+        std::vector<bool>(leaves_.size(), true), [](std::string_view /*key*/) { return true; },
+        visit);
   }
 
   bool walk_to(const std::vector<std::string>& keys, VisitEntry visit) {
@@ -194,13 +196,36 @@ class Audit {
 
   bool read_entries(const std::vector<bool>& wanted,
                     absl::FunctionRef<bool(std::string_view key)> is_sought, VisitEntry visit) {
-    bool sound = true;
+    std::vector<BigValue> big_values;
     const auto take_cell = [&](const Cell& cell) {
       if (!is_sought(cell.key)) return;
       if (cell.header.flags != kBigValue) return visit(cell.key, cell.value);
-      sound = sound && read_big_value(big_value_of(cell), visit);
+      big_values.push_back(big_value_of(cell));
     };
-    return read_leaves(wanted, take_cell) && sound;
+    if (!read_leaves(wanted, take_cell)) return false;
+    // Nearly all of the file is these, so they are read in the order in which they lie.
+    std::ranges::sort(big_values, {}, &BigValue::page);
+    for (std::span rest(big_values); !rest.empty(); rest = rest.subspan(1)) {
+      if (rest.front().page >= run_.end) read_run(rest);
+      if (!read_big_value(rest.front(), visit)) return false;
+    }
+    return true;
+  }
+
+  // Reads the first of these values at once with those that lie close behind it. If that fails,
+  // each is read by itself, since the fault may be in a page between them.
+  void read_run(std::span<const BigValue> values) {
+    constexpr PageNumber kMostSkippedPages = 16;
+    constexpr PageNumber kMostPagesInRun = 256;
+    run_.first = run_.end = values.front().page;
+    for (const BigValue& big : values) {
+      const PageNumber end = big.page + (sizeof(PageHeader) + big.size - 1) / page_bytes_ + 1;
+      if (big.page > run_.end + kMostSkippedPages || end - run_.first > kMostPagesInRun) break;
+      run_.end = end;
+    }
+    if (!read_at_(run_.first * page_bytes_, (run_.end - run_.first) * page_bytes_, run_.bytes)) {
+      run_.bytes.clear();
+    }
   }
 
   // Of a big value that is replaced or erased, LMDB reads the header, to free its pages.
@@ -221,6 +246,7 @@ class Audit {
   bool list_leaves(const Tree& tree) {
     integer_keys_ = (tree.flags & MDB_INTEGERKEY) != 0;
     leaves_.clear();
+    run_ = {};
     if (tree.root == kNoPage) return tree.depth == 0;
     return tree.depth != 0 && tree.depth <= kMaxDepth && list_below({tree.root}, tree.depth);
   }
@@ -301,7 +327,13 @@ class Audit {
 
   bool read_page(PageNumber number, Kind kind, size_t bytes, std::string& page) {
     give_way();
-    if (!claim(number) || !read_at_(number * page_bytes_, bytes, page)) return false;
+    if (!claim(number)) return false;
+    const uint64_t offset_in_run = (number - run_.first) * page_bytes_;
+    if (number >= run_.first && offset_in_run + bytes <= run_.bytes.size()) {
+      page.assign(run_.bytes, offset_in_run, bytes);
+    } else if (!read_at_(number * page_bytes_, bytes, page)) {
+      return false;
+    }
     const auto header = tree::load<PageHeader>(page.data());
     return header.number == number && header.kind == kind;
   }
@@ -325,6 +357,7 @@ class Audit {
   bool integer_keys_ = false;
   std::vector<Leaf> leaves_;
   std::string buffer_;
+  Run run_;
 };
 
 auto reader_of(const File& file) {

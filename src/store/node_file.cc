@@ -63,37 +63,16 @@ FingerprintTable::Entries fingerprints_of(const Changes& changes) {
 }  // namespace
 
 Result<Checkpoint> NodeFile::open() {
-  const auto [opened, file] = File::open(path_, O_RDONLY);
-  if (!opened.ok()) return fail(opened);
+  const Result<File> opened = File::open(path_, O_RDONLY);
+  if (!opened.ok()) return fail(opened.status);
+  const File& file = opened.value;
   // If an earlier process was killed inside a commit, that commit may not be durable yet.
   if (Status status = file.sync(); !status.ok()) return fail(status);
 
-  RecordPieces pieces;
-  FingerprintTable::Pieces list;
-  const auto take_piece = [&](std::string_view key, std::string_view value) {
-    if (FingerprintTable::is_key_of_list(key)) {
-      list.emplace(key, value);
-    } else {
-      pieces.emplace(key, value);
-    }
-  };
-  uint64_t commit = 0;
-  const std::string_view flaw =
-      lmdb::audit_below(FingerprintTable::key_below_blocks(), file, take_piece, commit);
-  if (!flaw.empty()) return fail(damaged(flaw));
-  const Result<Checkpoint> recorded = decode_checkpoint(join_record(pieces), path_.string());
-  if (!recorded.ok()) return fail(recorded.status);
-  checkpoint_ = recorded.value;
-  record_keys_ = keys_of(pieces);
-
   std::optional<FingerprintTable> saved;
   Entries entries;
-  if (list.empty()) {
-    if (Status status = read_all_nodes(file, entries); !status.ok()) return fail(status);
-  } else {
-    saved = FingerprintTable::from_list(list, commit, checkpoint_.digest);
-    if (!saved) return fail(damaged(kBadFingerprints));
-  }
+  const Status checked = with_retries([&] { return try_to_open(opened.value, saved, entries); });
+  if (!checked.ok()) return fail(checked);
 
   const int error = lmdb_.open(path_, std::max(settings_.first_map_bytes, 2 * file.size()));
   if (error != 0) return fail(lmdb_status(error, "open", path_));
@@ -107,6 +86,33 @@ Result<Checkpoint> NodeFile::open() {
       std::make_shared<FingerprintTable>(saved ? std::move(*saved) : FingerprintTable(entries));
   measure_unused();
   return checkpoint_;
+}
+
+Status NodeFile::try_to_open(const File& file, std::optional<FingerprintTable>& saved,
+                             Entries& entries) {
+  RecordPieces pieces;
+  FingerprintTable::Pieces list;
+  const auto take_piece = [&](std::string_view key, std::string_view value) {
+    if (FingerprintTable::is_key_of_list(key)) {
+      list.emplace(key, value);
+    } else {
+      pieces.emplace(key, value);
+    }
+  };
+  uint64_t commit = 0;
+  const std::string_view flaw =
+      lmdb::audit_below(FingerprintTable::key_below_blocks(), file, take_piece, commit);
+  if (!flaw.empty()) return damaged(flaw);
+  const Result<Checkpoint> recorded = decode_checkpoint(join_record(pieces), path_.string());
+  if (!recorded.ok()) return recorded.status;
+  checkpoint_ = recorded.value;
+  record_keys_ = keys_of(pieces);
+
+  entries.clear();
+  was_read_whole_at_open_ = list.empty();
+  if (list.empty()) return read_all_nodes(file, entries);
+  saved = FingerprintTable::from_list(list, commit, checkpoint_.digest);
+  return saved ? Status{} : damaged(kBadFingerprints);
 }
 
 Status NodeFile::read_all_nodes(const File& file, Entries& entries) const {
@@ -135,9 +141,16 @@ Status NodeFile::create(const Path& draft) {
 }
 
 Result<std::vector<tree::NodeRef>> NodeFile::read(std::span<const NodeId> ids) {
+  std::vector<tree::NodeRef> nodes;
+  const Status status = with_retries([&] { return try_to_read(ids, nodes); });
+  if (!status.ok()) return fail(status);
+  return nodes;
+}
+
+Status NodeFile::try_to_read(std::span<const NodeId> ids, std::vector<tree::NodeRef>& nodes) {
   std::unique_lock lock(mutex_);
   if (!failure_.ok()) return failure_;
-  std::vector<tree::NodeRef> nodes(ids.size());
+  nodes.assign(ids.size(), {});
   bool sound = true;
   {
     const std::shared_lock mapped(map_mutex_);
@@ -163,8 +176,7 @@ Result<std::vector<tree::NodeRef>> NodeFile::read(std::span<const NodeId> ids) {
       sound = static_cast<bool>(nodes[i]);
     }
   }
-  if (!sound) return fail(damaged("a node is not what was last written"));
-  return nodes;
+  return sound ? Status{} : damaged("a node is not what was last written");
 }
 
 tree::NodeRef NodeFile::read_at_once(NodeId id) {
@@ -226,13 +238,15 @@ bool NodeFile::saves_fingerprints_of(const Checkpoint& checkpoint) const {
 }
 
 Status NodeFile::write(const Changes& changes, bool with_spare_record) {
-  Checkpoint next{changes.blob, checkpoint_.node_count, checkpoint_.node_bytes, checkpoint_.digest};
+  Checkpoint next;
   std::optional<FingerprintTable::Update> update;
-  {
+  Status status = with_retries([&] {
+    next = {changes.blob, checkpoint_.node_count, checkpoint_.node_bytes, checkpoint_.digest};
     Transaction reading(lmdb_, Transaction::kRead);
     update = table_->update(fingerprints_of(changes), reading, next);
-  }
-  if (!update) return damaged(kBadFingerprints);
+    return update ? Status{} : damaged(kBadFingerprints);
+  });
+  if (!update) return status;
   const bool saves = saves_fingerprints_of(next);
   if (saves) table_->plan_to_save(*update);
 
@@ -241,11 +255,12 @@ Status NodeFile::write(const Changes& changes, bool with_spare_record) {
   edits.later_puts = update->written_keys;
   std::ranges::copy(update->erased_keys, std::back_inserter(edits.erasures));
   // The guard is enough for reads. A write that believed a bad page could hang, or spoil the heap.
-  const std::string_view flaw =
-      record_keys_.empty() ? "" : lmdb::audit_ahead_of(edits, lmdb_.file());
-  if (!flaw.empty()) return damaged(flaw);
+  if (!record_keys_.empty()) {
+    status = with_retries([&] { return status_of(lmdb::audit_ahead_of(edits, lmdb_.file())); });
+    if (!status.ok()) return status;
+  }
   GentleSync gentle;
-  Status status = lmdb_status(make(edits, *update, next), "write", path_);
+  status = lmdb_status(make(edits, *update, next), "write", path_);
   if (status.ok()) record_keys_ = keys_of(record);
   // Until its sync, a commit has written only to pages that the last one does not use.
   return gentle.has_begun_sync() ? status : waiting_for_room(status);
@@ -310,7 +325,18 @@ std::shared_ptr<const FingerprintTable> NodeFile::table_seen_by(
   return staged_ && staged_->number == transaction.number() ? staged_->table : table_;
 }
 
+Status NodeFile::with_retries(absl::FunctionRef<Status()> attempt) const {
+  for (int attempts = 1;; attempts++) {
+    Status status = attempt();
+    if (status.code != Status::kDamaged || attempts == kReadAttempts) return status;
+    if (Status disk = check_that_disk_reads(path_); !disk.ok()) return disk;
+  }
+}
+
 Status NodeFile::fail(Status status) {
+  if (status.code == Status::kDamaged) {
+    if (Status disk = check_that_disk_reads(path_); !disk.ok()) status = std::move(disk);
+  }
   const std::lock_guard lock(mutex_);
   // Damage costs a replica and kFatal the server, so the one never hides the other.
   if (failure_.ok() || status.code == Status::kFatal) failure_ = std::move(status);

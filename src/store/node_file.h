@@ -7,6 +7,10 @@
 // fingerprints also let the loop read a node straight from the page cache, with no transaction,
 // since stale bytes do not match.
 //
+// A read that fails is no damage, since the disk may falter with every byte intact. A flaw counts
+// only if it shows again and again while the rest of the file can be read. If that cannot be read
+// either, a scrub waits, and any other call fails with kFatal, which changes nothing on the disk.
+//
 // One thread at a time commits. Any number read meanwhile, and never wait for its sync. The first
 // failure is final: every later call repeats it.
 #pragma once
@@ -49,6 +53,8 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
   Result<std::vector<tree::NodeRef>> read(std::span<const NodeId> ids);
   // Never blocks. As in NodeStore.
   tree::NodeRef read_at_once(NodeId id);
+  // Never blocks. As in NodeStore.
+  bool was_read_whole_at_open() const { return was_read_whole_at_open_; }
   // As in NodeStore. Only between commits, on the thread that makes them.
   Result<ScrubStep> scrub(size_t bytes, bool with_spare_record);
   Result<Checkpoint> commit(const Changes& changes, bool with_spare_record = false);
@@ -88,6 +94,11 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
   // kNoNode if there is none.
   static NodeId first_node_after(NodeId id, Transaction& transaction, std::string& bytes);
 
+  // Repeats `attempt` until it finds no damage, or the damage is beyond doubt.
+  Status with_retries(absl::FunctionRef<Status()> attempt) const;
+  Status try_to_open(const File& file, std::optional<FingerprintTable>& saved, Entries& entries);
+  Status try_to_read(std::span<const NodeId> ids, std::vector<tree::NodeRef>& nodes);
+  Status try_to_scrub(const File& file, size_t bytes, ScrubStep& step);
   Status read_all_nodes(const File& file, Entries& entries) const;
   bool saves_fingerprints_of(const Checkpoint& checkpoint) const;
   Status write(const Changes& changes, bool with_spare_record);
@@ -101,6 +112,8 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
   Status punch_free_pages(bool keeps_older_commit);
   Status fail(Status status);
   Status damaged(std::string_view why) const;
+  // The outcome of an audit (store/lmdb_audit.h).
+  Status status_of(std::string_view flaw) const { return flaw.empty() ? Status{} : damaged(flaw); }
 
   // This needs `mutex_`.
   std::shared_ptr<const FingerprintTable> table_seen_by(const Transaction& transaction) const;
@@ -109,6 +122,8 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
   const DirectorySettings settings_;
   const std::atomic<bool>* const may_save_fingerprints_;
   Lmdb lmdb_;
+  // A new file has nothing to read.
+  bool was_read_whole_at_open_ = true;
   // The unused room that the file system may take back.
   std::atomic<uint64_t> releasable_bytes_ = 0;
   std::atomic<uint64_t> used_bytes_ = 0;

@@ -75,8 +75,11 @@ Status NodeFile::release_unused(bool is_short, bool with_spare_record) {
 
 Status NodeFile::punch_free_pages(bool keeps_older_commit) {
   lmdb::FreePages free;
-  const std::string_view flaw = lmdb::list_free_pages(lmdb_.file(), keeps_older_commit, free);
-  if (!flaw.empty()) return fail(damaged(flaw));
+  const Status listed = with_retries([&] {
+    free = {};
+    return status_of(lmdb::list_free_pages(lmdb_.file(), keeps_older_commit, free));
+  });
+  if (!listed.ok()) return fail(listed);
   {
     // A read that began before the last commit may still use these pages.
     const std::lock_guard lock(mutex_);

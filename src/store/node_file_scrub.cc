@@ -35,14 +35,12 @@ bool NodeFile::choose_to_scrub(size_t bytes, Entries& nodes, std::vector<std::st
 
 Result<ScrubStep> NodeFile::scrub(size_t bytes, bool with_spare_record) {
   if (const std::lock_guard lock(mutex_); !failure_.ok()) return failure_;
-  const auto [opened, file] = File::open(path_, O_RDONLY | O_DIRECT);
-  // Being short of descriptors says nothing about the file, and the step can wait.
-  if (opened.may_pass) return ScrubStep{.bytes_read = bytes};
+  const Result<File> opened = File::open(path_, O_RDONLY | O_DIRECT);
+  // Such a failure says nothing about the file's bytes, and the step can wait.
+  if (opened.status.may_pass) return ScrubStep{.obstacle = opened.status.sentence};
   if (!opened.ok()) return fail(damaged("it can no longer be opened"));
 
-  const bool begins_pass = scrubbed_through_ >= scrub_until_;
-  std::vector<std::string> keys;
-  if (begins_pass) {
+  if (scrubbed_through_ >= scrub_until_) {
     // A store that nobody writes to would otherwise be read whole at every start.
     if (!table_->is_saved() && saves_fingerprints_of(checkpoint_)) {
       const Status saved = commit_if_room({.blob = checkpoint_.blob}, with_spare_record).status;
@@ -50,11 +48,31 @@ Result<ScrubStep> NodeFile::scrub(size_t bytes, bool with_spare_record) {
     }
     scrubbed_through_ = kNoNode;
     scrub_until_ = table_->highest();
+  }
+  // Each step reads all of LMDB's branches, so a larger store takes larger steps.
+  constexpr uint64_t kMostStepsInPass = 2048;
+  bytes = std::max<uint64_t>(bytes, checkpoint_.node_bytes / kMostStepsInPass);
+  const NodeId start = scrubbed_through_;
+  ScrubStep step;
+  const Status status = with_retries([&] {
+    scrubbed_through_ = start;
+    return try_to_scrub(opened.value, bytes, step);
+  });
+  if (status.ok()) return step;
+  if (!status.may_pass) return fail(status);
+  scrubbed_through_ = start;
+  return ScrubStep{.obstacle = status.sentence};
+}
+
+Status NodeFile::try_to_scrub(const File& file, size_t bytes, ScrubStep& step) {
+  const bool begins_pass = scrubbed_through_ == kNoNode;
+  std::vector<std::string> keys;
+  if (begins_pass) {
     keys = record_keys_;
     for (const auto& [key, piece] : table_->list()) keys.push_back(key);
   }
   Entries nodes;
-  if (!choose_to_scrub(bytes, nodes, keys)) return fail(damaged(kBadFingerprints));
+  if (!choose_to_scrub(bytes, nodes, keys)) return damaged(kBadFingerprints);
 
   RecordPieces pieces;
   FingerprintTable::Pieces list;
@@ -71,18 +89,19 @@ Result<ScrubStep> NodeFile::scrub(size_t bytes, bool with_spare_record) {
       pieces.emplace(key, value);
     }
   };
-  ScrubStep step{.ends_pass = scrubbed_through_ >= scrub_until_};
+  step = {.ends_pass = scrubbed_through_ >= scrub_until_};
+  for (const Entry& node : nodes) step.bytes_checked += node.bytes;
   const std::string_view flaw = lmdb::audit_entries(keys, file, check, step.bytes_read);
-  if (!flaw.empty()) return fail(damaged(flaw));
+  if (!flaw.empty()) return damaged(flaw);
   const Result<Checkpoint> recorded = decode_checkpoint(join_record(pieces), "");
   if (begins_pass && (!recorded.ok() || recorded.value != checkpoint_)) {
-    return fail(damaged("its record is not what was last written"));
+    return damaged("its record is not what was last written");
   }
-  if (begins_pass && !table_->is_listed_by(list)) return fail(damaged(kBadFingerprints));
+  if (begins_pass && !table_->is_listed_by(list)) return damaged(kBadFingerprints);
   if (sound_values + pieces.size() + list.size() != keys.size()) {
-    return fail(damaged("a node is not what was last written"));
+    return damaged("a node is not what was last written");
   }
-  return step;
+  return {};
 }
 
 }  // namespace roamtree::store

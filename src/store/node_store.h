@@ -45,9 +45,13 @@ struct Changes {
 };
 
 struct ScrubStep {
+  // What was read from the disk, and how much of the store that has checked.
   uint64_t bytes_read = 0;
+  uint64_t bytes_checked = 0;
   // The next step begins another pass.
   bool ends_pass = false;
+  // A sentence on why the store could not be read just now, if so. The next step tries again.
+  std::string obstacle;
 };
 
 // A piece of a copy of a checkpoint, blob included. Send it as it is.
@@ -101,6 +105,8 @@ class NodeStore {
   // nothing about the node: the caller must then `read` it.
   virtual tree::NodeRef read_at_once(NodeId id) = 0;
 
+  // Once it is open: whether opening it checked every node. Otherwise only a scrub does.
+  virtual bool was_read_whole_at_open() const { return false; }
   // Checks about `bytes` more of the store as it is on the disk, without using or disturbing any
   // cache. A pass covers every node that is left alone while it lasts. One call at a time.
   virtual void scrub(size_t bytes, Done<Result<ScrubStep>> done) = 0;

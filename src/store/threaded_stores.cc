@@ -273,6 +273,8 @@ class ThreadedStores::Store final : public NodeStore {
 
   tree::NodeRef read_at_once(NodeId id) override { return slot_->read_at_once(id); }
 
+  bool was_read_whole_at_open() const override { return slot_->file()->was_read_whole_at_open(); }
+
   void scrub(size_t bytes, Done<Result<ScrubStep>> done) override {
     auto work = [slot = slot_, &stores = stores_, bytes] {
       return slot->file()->scrub(bytes, stores.keeps_spare_records());

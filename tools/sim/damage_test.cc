@@ -240,6 +240,17 @@ TEST(Scrub, KeepsToItsRate) {
   EXPECT_LT(server.process().replicas().bytes_scrubbed(), 42'000);
 }
 
+TEST(Scrub, KeepsToItsRateOnASlowDisk) {
+  DamagedSite site;
+  SimulatedServer& server = site.servers[0];
+  server.kill();
+  server.settings.replica.scrub = {.bytes_per_s = 2000, .step_bytes = 200, .pause = 1ms};
+  server.set_disk_behaviour({.min_latency = 20ms, .max_latency = 20ms});
+  server.start();
+  site.cluster.wait(20s);
+  EXPECT_GT(server.process().replicas().bytes_scrubbed(), 36'000);
+}
+
 // With no leader, nothing is applied or checkpointed, and the log is all that holds these writes.
 TEST(Scrub, RenewsRecordsThatLieUnreadInTheLog) {
   Site site(1, /*checkpoint_age=*/1h);

@@ -1,6 +1,7 @@
 // Servers that answer and yet store nothing must be replaced, and servers that are only slow must
 // not be. These use the timers of production, so a replica is given up after 30 s.
 #include <fmt/format.h>
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "sim/testing.h"
@@ -125,7 +126,8 @@ TEST_P(StalledMember, IsNotOneThatReceivesALongCopy) {
   expect_no_change_of_members_for(70s);
   ASSERT_FALSE(victim->has_caught_up(group));
   // Nor does its copy hold up a check of the others.
-  EXPECT_EQ(cluster.verify(), "");
+  EXPECT_THAT(cluster.verify(),
+              testing::HasSubstr("groups agree. Replicas that are still being copied"));
   ASSERT_FALSE(victim->has_caught_up(group));
   expect_no_change_of_members_for(60s);
   EXPECT_TRUE(victim->has_caught_up(group));
@@ -139,7 +141,8 @@ TEST_P(StalledMember, IsNotOneThatReceivesALongCopyFromAFormerLeader) {
   ASSERT_TRUE(write_until([&] { return !sender.serves(group); }, 20s));
   ASSERT_FALSE(victim->has_caught_up(group));
   // Nor does its copy hold up a check of the others.
-  EXPECT_EQ(cluster.verify(), "");
+  EXPECT_THAT(cluster.verify(),
+              testing::HasSubstr("groups agree. Replicas that are still being copied"));
   ASSERT_FALSE(victim->has_caught_up(group));
   expect_no_change_of_members_for(120s);
   EXPECT_TRUE(victim->has_caught_up(group));

@@ -43,8 +43,8 @@ struct Drive {
   struct Store {
     Checkpoint checkpoint;
     absl::btree_map<NodeId, tree::NodeRef> nodes;
-    // Found by the next open, and by any read, scrub or copy of that node. kNoNode stands for the
-    // checkpoint's record.
+    // Found by an open that reads the store, and by any read, scrub or copy of that node. kNoNode
+    // stands for the checkpoint's record.
     std::optional<NodeId> rotten;
   };
 

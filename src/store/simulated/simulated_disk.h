@@ -42,6 +42,10 @@ struct DiskBehaviour {
   bool hung = false;
   // No checkpoint begins for as long as this is set, while the log and reads go on.
   bool checkpoints_hang = false;
+  // Likewise no step of a scrub.
+  bool scrubs_hang = false;
+  // Opening a node store reads none of its nodes, as with a large real one.
+  bool opens_stores_unread = false;
   // Whatever needs new space fails with kFatal.
   bool full = false;
   // If not zero, the disk is also full once its node stores and their drafts take more than this.

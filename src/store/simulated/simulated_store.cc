@@ -51,6 +51,7 @@ Result<ScrubStep> scrub_some(const Drive& drive, GroupId group, size_t bytes, No
     taken += next->second->bytes().size();
     step.bytes_read += next->second->bytes().size();
   }
+  step.bytes_checked = step.bytes_read;
   step.ends_pass = next == store.nodes.end();
   if (step.ends_pass) last = kNoNode;
   return step;
@@ -189,17 +190,18 @@ class Store final : public NodeStore {
  public:
   Store(Device& device, GroupId group, Done<Result<Checkpoint>> done)
       : device_(device), group_(group) {
-    device.run_in_order(raw(group),
-                        [&device, group, done = lifetime_.guard(std::move(done))]() mutable {
-                          auto& stores = device.drive.stores;
-                          Result<Checkpoint> opened = contents(device.drive, group).checkpoint;
-                          if (!stores.contains(group)) {
-                            opened.status = device.commit_if_room([&] { stores[group] = {}; });
-                          } else if (stores[group].rotten) {
-                            opened = damaged(group);
-                          }
-                          return report<Result<Checkpoint>>(std::move(done), opened);
-                        });
+    device.run_in_order(
+        raw(group), [&device, group, done = lifetime_.guard(std::move(done))]() mutable {
+          auto& stores = device.drive.stores;
+          Result<Checkpoint> opened = contents(device.drive, group).checkpoint;
+          if (!stores.contains(group)) {
+            opened.status = device.commit_if_room([&] { stores[group] = {}; });
+          } else if (const auto rotten = stores[group].rotten;
+                     rotten && (!device.behaviour.opens_stores_unread || rotten == kNoNode)) {
+            opened = damaged(group);
+          }
+          return report<Result<Checkpoint>>(std::move(done), opened);
+        });
   }
 
   void read(std::vector<NodeId> ids, Done<Result<std::vector<tree::NodeRef>>> done) override {
@@ -225,7 +227,15 @@ class Store final : public NodeStore {
     return chance > 0 && device_.random.chance(chance) ? found->second : tree::NodeRef();
   }
 
+  bool was_read_whole_at_open() const override { return !device_.behaviour.opens_stores_unread; }
+
   void scrub(size_t bytes, Done<Result<ScrubStep>> done) override {
+    if (device_.behaviour.scrubs_hang) {
+      return device_.run_unless_hung(
+          50ms, lifetime_.guard([this, bytes, done = std::move(done)]() mutable {
+            scrub(bytes, std::move(done));
+          }));
+    }
     device_.run_in_order(
         raw(group_), [&drive = device_.drive, group = group_, bytes, last = last_scrubbed_,
                       done = lifetime_.guard(std::move(done))]() mutable {

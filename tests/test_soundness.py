@@ -1,0 +1,68 @@
+"""A replica counts only once it has read its disk, and a read that fails is no damage."""
+
+import re
+
+from harness import PATIENTLY, REFUSED, wait_until
+from test_salvage import ROWS, checkpointed_fleet, rot, rows_of, store_holding
+
+
+def test_verify_has_every_replica_read_its_disk(new_fleet):
+    fleet = checkpointed_fleet(new_fleet, {"--scrub-pause": 3600})
+    for server in fleet.servers[:2]:
+        server.pause()
+        store = rot(server, "k00500")
+        server.resume()
+        fleet("verify", *PATIENTLY)
+        assert f"{store} is damaged" in server.log()
+
+    # A page that stays unreadable while the others can be read is damage too.
+    server = fleet.servers[2]
+    store = store_holding(server, "k00500")
+    bad_page = store.with_suffix(".lmdb.bad-1")
+    bad_page.touch()
+    wait_until(lambda: fleet("verify", "--timeout", 1, expect=None) and f"{store} is damaged" in server.log())
+    bad_page.unlink()
+    fleet.await_health()
+    assert rows_of(fleet) == ROWS
+
+
+def test_a_store_that_cannot_be_read_does_not_stop_the_scrub_of_others(new_fleet):
+    fleet = new_fleet(3, {"--scrub-pause": 1})
+    server = fleet.servers[0]
+    unreadable = server.disk / "nodes/12.lmdb.bad-past-the-cache"
+    unreadable.touch()
+    wait_until(lambda: re.search("Cannot read|is damaged", server.log()))
+    assert "is damaged" not in server.log()
+    with (server.disk / "nodes/11.lmdb").open("r+b") as store:
+        store.write(bytes(8192))
+    wait_until(lambda: "11.lmdb is damaged" in server.log())
+    unreadable.unlink()
+    fleet.await_health()
+
+
+def test_reads_that_fail_for_a_while_cost_no_replica(new_fleet):
+    fleet = new_fleet(3, {"--scrub-pause": 1})
+    fleet("put", "seat", "alice", *PATIENTLY)
+    faults = [store.with_suffix(".lmdb.bad-past-the-cache")
+              for server in fleet.servers for store in server.disk.glob("nodes/*.lmdb")]
+    for fault in faults:
+        fault.touch()
+    wait_until(lambda: all(re.search("Cannot read|is damaged", server.log()) for server in fleet.servers))
+    assert "is healthy" not in fleet("status", "--timeout", 2, expect=None).stdout
+    fleet("verify", "--timeout", 2, expect=REFUSED)
+
+    assert not any("is damaged" in server.log() for server in fleet.servers)
+
+    restarted = fleet.servers[0]
+    restarted.kill()
+    faults.append(restarted.disk / "nodes/1.lmdb.bad-all")
+    faults[-1].touch()
+    restarted.start()
+    assert restarted.await_exit() == 5
+    assert "is damaged" not in restarted.log()
+
+    for fault in faults:
+        fault.unlink()
+    restarted.start()
+    fleet.await_health()
+    assert fleet("get", "seat", *PATIENTLY).stdout == "alice\n"
