@@ -52,6 +52,8 @@ class Host {
   const DiskRoom& disk_room() const { return context_.room; }
   // Before any is open: the latest era that a replica of this cluster on the disk has entered.
   Era latest_era_on_disk(uint64_t cluster) const;
+  // Before any is open: whether a replica on the disk is of this cluster.
+  bool has_data_of(uint64_t cluster) const;
 
   // Creates an empty replica of the group, unless one exists. Either way, gives the replica its
   // raft::Hint: which `members` to ask, and whether it may found the group if they all turn out to
@@ -98,6 +100,7 @@ class Host {
   const store::Log& log() const { return context_.log; }
   const QuarantinedReplicas& quarantined() const { return quarantined_; }
   uint64_t bytes_scrubbed() const { return scrubber_.bytes_read(); }
+  uint64_t bytes_scrubbed_at_full_speed() const { return scrubber_.bytes_read_at_full_speed(); }
   Duration scrub_age(GroupId group) const { return scrubber_.age_of(group, context_.clock.now()); }
   // How many replicas have gone into quarantine since the start.
   uint64_t replicas_lost() const { return replicas_lost_; }
