@@ -4,7 +4,7 @@
 Only `restore --replace --new-standby` begins again, and that command does not keep running.
 A standby stops at the last instant before a rescue of the first cluster, and so does a takeover.
 A fence holds the standby's era, so a rescue of the standby stops every earlier feeder.
-[`cli/standby.h`](../src/cli/standby.h) tells the protocol, and [a model](../tools/model/standby.h) checks the fence.
+[`cli/standby.h`](../src/cli/standby.h) tells the protocol, and [a model](../tools/model/restores.h) checks the fence.
 
 ## The problem
 

@@ -32,9 +32,9 @@ class Following:
 
 
 @contextlib.contextmanager
-def following(verb, folder, cluster, *flags):
+def following(verb, folder, cluster, *flags, program=ROAMTREE, patience=PATIENTLY):
     """At the end it is killed, with no time to tidy up."""
-    words = map(str, [ROAMTREE, verb, folder, "--follow", "--cluster", cluster.addresses, *PATIENTLY, *flags])
+    words = map(str, [program, verb, folder, "--follow", "--cluster", cluster.addresses, *patience, *flags])
     with tempfile.NamedTemporaryFile() as output, subprocess.Popen(words, stdout=output, stderr=output) as process:
         try:
             yield Following(process, Path(output.name))

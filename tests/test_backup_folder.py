@@ -149,6 +149,47 @@ def test_a_takeover_finishes_the_instant_in_which_the_feeder_died(new_cluster, t
     assert standby("dump").stdout == main("dump").stdout
 
 
+def test_a_follower_that_is_stopped_stores_every_earlier_write_or_fails(new_cluster, tmp_path):
+    cluster = new_cluster()
+    with following("backup", tmp_path, cluster) as follower:
+        follower.catch_up()
+        cluster("put", "seat", "sold", *PATIENTLY)
+        follower.process.terminate()
+        assert follower.process.wait(TIMEOUT_S) == DONE
+    assert "holds 1 rows" in roamtree("restore", tmp_path, "--dry-run").stdout
+    with following("backup", tmp_path, cluster, patience=("--timeout", 10)) as follower:
+        follower.catch_up()
+        cluster.kill(0, 1, 2)
+        follower.process.terminate()
+        assert follower.process.wait(TIMEOUT_S) == REFUSED
+
+
+def test_a_merge_needs_room_only_for_the_merged_file(mount_small_disk, new_cluster, tmp_path):  # noqa: F811
+    cluster, folder = new_cluster(), tmp_path / "small"
+    mount_small_disk(folder, mib=160)
+    with following("backup", folder, cluster, "--keep-hours", 0) as follower:
+        follower.catch_up()
+        first, = folder.glob("*.whole")
+        for letter in b"a", b"b", b"c", b"d":
+            cluster("load", "-", *PATIENTLY, stdin=large_rows(letter, 1800))
+            follower.catch_up()
+        wait_until(lambda: not first.exists())
+
+
+def test_a_standby_erases_before_it_stores(new_cluster, tmp_path):
+    main, standby = new_cluster(), new_cluster()
+    main("put", "old", "row", *PATIENTLY)
+    with following("backup", tmp_path, main) as follower:
+        follower.catch_up()
+        standby("restore", tmp_path, "--replace", "--new-standby", *PATIENTLY)
+        main("delete", "old", *PATIENTLY)
+        main("load", "-", *PATIENTLY, stdin=lines((b"%06d" % n, b"v" * 200) for n in range(200_000)))
+        follower.catch_up()
+    with following("restore", tmp_path, standby) as feeder:
+        pause_when(feeder.process, lambda: standby("scan", "--to", "1", "--limit", 1).stdout)
+    standby("get", "old", *PATIENTLY, expect=NO)
+
+
 def test_below_level_6_a_backup_is_a_plain_scan_and_says_so(new_cluster, tmp_path):
     cluster = new_cluster(3, "--feature-level", 5)
     cluster("put", "seat", "ann")
@@ -184,3 +225,14 @@ def test_the_guides_commands_work(new_cluster, tmp_path):
     for cluster in main, spare, standby:
         assert cluster("dump").stdout == "event7/seat\tann\n"
         assert cluster.status()["standby_lag_ms"] is None
+
+
+def test_a_standbys_lag_grows_though_the_first_clusters_clocks_are_ahead(new_fleet, new_cluster, tmp_path):
+    main = new_fleet(flags={"--clock-jump-wait": 2})
+    for server in main.servers:
+        server.set_dials(wall_error_s=3600)
+    with following("backup", tmp_path / "instants", main) as follower:
+        wait_until(lambda: max(follower.instants(), default=0) > time.time() + 3000)
+    standby = new_cluster()
+    standby("restore", tmp_path / "instants", "--replace", "--new-standby", *PATIENTLY)
+    wait_until(lambda: (standby.status()["standby_lag_ms"] or 0) > 1000)

@@ -1,5 +1,6 @@
 """The command gives no wrong answer and spoils no file, whatever happens around it."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -10,7 +11,7 @@ import time
 import pytest
 from expiry_times import assert_same_rows
 from harness import (BAD_INPUT, BENCH, CHECK, DONE, NO, PATIENTLY, ROAMTREE, TIMEOUT_S, UNKNOWN,
-                     assert_one_sentence, lines, process_state, roamtree, wait_until)
+                     assert_one_sentence, lines, pause_when, process_state, roamtree, wait_until)
 
 HOUR_S = 3600
 
@@ -30,6 +31,24 @@ def test_a_backup_does_not_share_its_draft_with_one_of_the_same_process_id(clust
     subprocess.run(["sh", "-c", 'echo theirs >"$0.partial-$$"; exec "$@"', tmp_path / "backup",
                     *command(cluster, "backup", tmp_path / "backup")], check=True)
     assert [draft.read_text() for draft in tmp_path.glob("backup.*")] == ["theirs\n"]
+
+
+def test_a_backup_is_refused_while_an_earlier_one_may_still_replace_its_file(new_cluster, tmp_path):
+    cluster, file = new_cluster(), tmp_path / "backup"
+    cluster.pause(0, 1, 2)
+    with subprocess.Popen(command(cluster, "backup", file)) as first:
+        def has_socket():
+            with contextlib.suppress(FileNotFoundError):
+                return any(os.readlink(each).startswith("socket") for each in os.scandir(f"/proc/{first.pid}/fd")
+                           if int(each.name) > 2)
+
+        try:
+            pause_when(first, has_socket)
+            cluster.resume(0, 1, 2)
+            assert_one_sentence(cluster("backup", file, *PATIENTLY, expect=BAD_INPUT), "Another backup")
+        finally:
+            first.kill()
+    cluster("backup", file, *PATIENTLY)
 
 
 @pytest.mark.parametrize("verb, change", [("load", "cut"), ("load", "overwritten"), ("restore", "cut")])

@@ -1,12 +1,16 @@
 """What restore does to an index that is not empty, and load to rows that have ended."""
 
+import contextlib
+import os
 import signal
 import subprocess
 import time
 
 import pytest
-from harness import (BAD_INPUT, NO, PATIENTLY, ROAMTREE, TIMEOUT_S, assert_one_sentence, lines,
-                     pause_when, wait_until)
+from harness import (BAD_INPUT, NO, PATIENTLY, ROAMTREE, TIMEOUT_S, UNKNOWN, assert_one_sentence, lines,
+                     pause_when, request_id, wait_until)
+from instants import following
+from test_python import roamtree as package
 
 MANY = [(b"%05d" % n, b"v" * 4000) for n in range(10_000)]
 
@@ -61,18 +65,131 @@ def test_replace_makes_the_backups_range_exactly_the_backups(cluster, key, saved
     assert_one_sentence(cluster("restore", saved, "--from", "b", "--to", "a", expect=BAD_INPUT), "empty")
 
 
+def test_an_empty_bound_or_a_time_that_has_not_come_is_refused(cluster, key, saved):
+    cluster("put", key + "sale", "later")
+    for flags, words in (["--to", ""], "empty"), (["--from="], "empty"), (["--at", time.time() + 3600], "not come"):
+        assert_one_sentence(cluster("restore", saved, "--replace", *flags, expect=BAD_INPUT), words)
+    assert cluster("get", key + "sale").stdout == "later\n"
+
+
+@contextlib.contextmanager
+def restoring(cluster, *words):
+    command = map(str, [ROAMTREE, "restore", *words, "--cluster", cluster.addresses, *PATIENTLY])
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as job:
+        try:
+            yield job
+        finally:
+            job.kill()
+
+
+def halt(job, cluster):
+    pause_when(job, lambda: cluster("get", "00000", expect=None).stdout)
+    cluster("get", "09999", expect=NO)
+
+
 @pytest.fixture
-def halted(new_cluster, tmp_path):
+def halted(new_cluster, tmp_path, request):
     """A cluster, and a restore of MANY to it that is stopped part of the way."""
     old, new = new_cluster(), new_cluster()
     old("load", "-", *PATIENTLY, stdin=lines(MANY))
     old("backup", tmp_path / "backup", *PATIENTLY)
-    words = [ROAMTREE, "restore", tmp_path / "backup", "--cluster", new.addresses, "--timeout", str(TIMEOUT_S)]
-    with subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as job:
-        pause_when(job, lambda: new("scan", "--limit", 1).stdout)
-        new("get", "09999", expect=NO)
+    with restoring(new, tmp_path / "backup", *getattr(request, "param", [])) as job:
+        halt(job, new)
         yield new, job
-        job.kill()
+
+
+@pytest.mark.parametrize("halted, flags", [([], []), (["--replace"], ["--replace"])], indirect=["halted"])
+def test_a_restore_that_wakes_after_its_repeat_changes_nothing(halted, tmp_path, flags):
+    cluster, job = halted
+    cluster("restore", tmp_path / "backup", *flags, *PATIENTLY)
+    cluster("delete", "09998", *PATIENTLY)
+    cluster("put", "09999", "sold", *PATIENTLY)
+    job.send_signal(signal.SIGCONT)
+    assert job.wait(TIMEOUT_S) == BAD_INPUT
+    assert cluster("scan", "--from", "09998").stdout == "09999\tsold\n"
+
+
+def test_a_restore_that_was_slow_to_begin_does_not_undo_a_later_one(new_cluster, tmp_path):
+    cluster = new_cluster()
+    cluster("put", "seat", "free", *PATIENTLY)
+    with following("backup", tmp_path / "slow", cluster) as follower:
+        wait_until(lambda: len(follower.instants()) >= 2)
+        first = follower.instants()[0]
+    whole, = (tmp_path / "slow").glob("*.whole")
+    copy = whole.rename(tmp_path / "backup")
+    os.mkfifo(whole)
+    with restoring(cluster, tmp_path / "slow", "--replace", "--at", first) as job:
+        # This waits until the restore has begun to check the file.
+        with whole.open("wb") as pipe:
+            cluster("restore", copy, "--replace", *PATIENTLY)
+            cluster("put", "seat", "sold", *PATIENTLY)
+            pipe.write(copy.read_bytes())
+        assert job.wait(TIMEOUT_S) == BAD_INPUT
+    assert cluster("get", "seat").stdout == "sold\n"
+
+
+def test_a_repeat_brings_back_no_deleted_key_though_its_keys_have_moved(halted, tmp_path):
+    cluster, job = halted
+    job.kill()
+    cluster("prepare", "--from", "0", "--to", "1", "--for", 600, *PATIENTLY)
+    cluster("delete", "00000", *PATIENTLY)
+    assert "an earlier run" in cluster("restore", tmp_path / "backup", *PATIENTLY).stdout
+    assert cluster("dump", *PATIENTLY).stdout == lines(MANY[1:])
+
+
+@pytest.mark.parametrize("level", [(), ("--feature-level", 6)])
+def test_only_a_repeat_takes_the_instant_of_an_interrupted_restore(new_cluster, tmp_path, level):
+    main, spare = new_cluster(), new_cluster(3, *level)
+    main("load", "-", *PATIENTLY, stdin=lines(MANY))
+    first_keys = "--only-absent", "--to", "1"
+    with following("backup", tmp_path, main) as follower:
+        follower.catch_up()
+        with restoring(spare, tmp_path, *first_keys) as job:
+            halt(job, spare)
+        for key in "09999", "seat":
+            main("put", key, "later", *PATIENTLY)
+        follower.catch_up()
+    for flags in [], ["--only-absent"]:
+        assert_one_sentence(spare("restore", tmp_path, *flags, *PATIENTLY, expect=BAD_INPUT), "unfinished")
+    spare("restore", tmp_path, *first_keys, *PATIENTLY)
+    assert spare("dump", *PATIENTLY).stdout == lines(MANY)
+
+
+def test_a_restored_range_bars_exactly_the_writes_that_name_its_keys(new_cluster, tmp_path):
+    main, spread, whole = new_cluster(), new_cluster(), new_cluster()
+    for cluster in main, spread:
+        with package.Client(cluster.addresses, timeout=TIMEOUT_S) as client:
+            client.load({f"{prefix}/{n:03}": "x" for prefix in ("config", "drafts", "event6") for n in range(100)})
+
+            def is_spread():
+                client.prepare("a", "z", seconds=600)
+                return len({client.explain_get(key).path[-1].group for key in ("config/000", "event7/sold")}) == 2
+
+            wait_until(is_spread)
+    whole("put", "config/000", "x", *PATIENTLY)
+    same_id = "--request-id", request_id(), *PATIENTLY
+    steps = "expect\tconfig/000\tx\nadd\tevent7/sold\t1\n"
+    main("atomic", "-", *same_id, stdin=steps)
+    main("backup", tmp_path / "backup", "--from", "event7/", "--to", "event70", *PATIENTLY)
+    for cluster in main, spread, whole:
+        cluster("restore", tmp_path / "backup", "--replace", *PATIENTLY)
+        # The first cluster has the write's retry record.
+        cluster("atomic", "-", *same_id, stdin=steps, **({} if cluster is main else {"expect": UNKNOWN}))
+        assert cluster("get", "event7/sold", *PATIENTLY).stdout == "1\n"
+        cluster("insert", "event8/seat", "sold", *same_id)
+        cluster("atomic", "-", "--request-id", request_id(), *PATIENTLY, stdin=steps)
+
+
+def test_only_absent_works_below_level_4(new_cluster, tmp_path):
+    cluster = new_cluster(3, "--feature-level", 3)
+    cluster("load", "-", *PATIENTLY, stdin="a\told\nb\told\n")
+    cluster("put", "hold", "old", "--ttl", 3600)
+    cluster("backup", tmp_path / "backup")
+    for change in ("delete", "a"), ("put", "b", "new"), ("delete", "hold"):
+        cluster(*change)
+    cluster("restore", tmp_path / "backup", "--only-absent", *PATIENTLY)
+    assert cluster("scan").stdout == "a\told\nb\tnew\nhold\told\n"
+    assert 3000 < float(cluster("ttl", "hold").stdout) < 3700
 
 
 def test_a_sale_during_a_restore_stays(halted):

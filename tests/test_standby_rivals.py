@@ -1,11 +1,15 @@
 """A standby whose feeder was thought dead, and a takeover from a folder that is not whole."""
 
+import re
+import shutil
 import signal
 
 import pytest
-from harness import (BAD_INPUT, DONE, NO, PATIENTLY, TIMEOUT_S, assert_one_sentence, lines,
-                     pause_when, wait_until)
+from harness import (BAD_INPUT, DONE, NO, PATIENTLY, REFUSED, ROAMTREE, TIMEOUT_S, UNKNOWN, assert_one_sentence, lines,
+                     pause_when, request_id, roamtree, wait_until)
 from instants import following
+from last_release import LAST, needs_last_release
+from test_restore import restoring
 
 ROWS = 200_000
 LAST_KEY = f"{ROWS - 1:06}"
@@ -82,6 +86,12 @@ def test_a_standby_stops_before_a_rescue_of_the_first_cluster(new_cluster, tmp_p
         assert "rescued" in feeder.output.read_text() and "rescued" in follower.output.read_text()
     assert "rescued" in standby("restore", tmp_path, "--follow", "--replace", *PATIENTLY, expect=BAD_INPUT).stderr
     assert "left out" in standby("restore", tmp_path, *PATIENTLY).stdout
+    # A refill is pointed to the last instant that has the rows.
+    main("delete", "seat", *PATIENTLY)
+    refusal = main("restore", tmp_path, "--only-absent", *PATIENTLY, expect=BAD_INPUT).stderr
+    main("restore", tmp_path, "--only-absent", "--at", re.search(r"--at (\S+)", refusal)[1], *PATIENTLY)
+    assert main("get", "seat", *PATIENTLY).stdout == "sold\n"
+    main("put", "seat", "free", *PATIENTLY)
     assert standby("get", "seat", *PATIENTLY).stdout == "sold\n"
     standby("restore", tmp_path, "--replace", "--new-standby", *PATIENTLY)
     with following("backup", tmp_path, main), following("restore", tmp_path, standby) as feeder:
@@ -121,8 +131,153 @@ def test_a_takeover_during_the_first_restore_reaches_the_last_instant(new_cluste
     assert standby("count").stdout == f"{ROWS + 1}\n"
 
 
+@pytest.fixture
+def folder(new_cluster, tmp_path):
+    """Instants of two events, whose follower has gone."""
+    main = new_cluster()
+    main("load", "-", *PATIENTLY, stdin="event1/seat\tfree\nevent2/seat\tfree\n")
+    with following("backup", tmp_path / "instants", main) as follower:
+        follower.catch_up()
+    return tmp_path / "instants"
+
+
+def assert_feeder_is_refused(folder, cluster, *flags):
+    with following("restore", folder, cluster, *flags) as feeder:
+        wait_until(lambda: feeder.process.poll() is not None or "holds the instant" in feeder.output.read_text())
+        assert feeder.process.poll() == BAD_INPUT, feeder.output.read_text()
+
+
+@pytest.mark.parametrize("event", ["takeover", "rescue"])
+def test_a_feeder_that_had_not_begun_replaces_no_cluster_that_may_be_live(new_cluster, folder, event):
+    cluster = new_cluster()
+    cluster("restore", folder, *PATIENTLY) if event == "takeover" else rescue(cluster)
+    cluster("put", "event1/seat", "sold", *PATIENTLY)
+    assert_feeder_is_refused(folder, cluster, "--replace")
+    assert cluster("get", "event1/seat", *PATIENTLY).stdout == "sold\n"
+
+
+@pytest.mark.parametrize("end", ["takeover", "replacement", "rescue"])
+def test_a_standbys_keys_take_no_write_until_it_ends(new_cluster, folder, end):
+    standby = new_cluster()
+    standby("restore", folder, "--replace", "--new-standby", "--from", "e", "--to", "f", *PATIENTLY)
+    for words, text in ((["insert", "event3", "sold"], ""), (["delete-range", "--from", "a", "--to", "z"], ""),
+                        (["atomic", "-"], "put\ta\t1\nput\tevent3\t1\n"), (["load", "-"], "a\t1\nevent3\t1\n")):
+        assert "standby" in standby(*words, *PATIENTLY, stdin=text, expect=REFUSED).stderr
+    for words in [*folder.glob("*.whole"), "--only-absent"], [folder, "--replace", "--to", "event2"]:
+        assert_one_sentence(standby("restore", *words, *PATIENTLY, expect=BAD_INPUT), "take over first")
+    standby("put", "other", "row", *PATIENTLY)
+    assert standby("dump").stdout == "event1/seat\tfree\nevent2/seat\tfree\nother\trow\n"
+    if end == "rescue":
+        rescue(standby)
+    else:
+        standby("restore", folder, *PATIENTLY, *(["--replace"] if end == "replacement" else []))
+    standby("insert", "event3", "sold", *PATIENTLY)
+
+
+@pytest.mark.parametrize("level", [(), ("--feature-level", 6)])
+def test_a_standby_is_neither_fed_nor_taken_over_for_more_keys_than_it_has(new_cluster, folder, level):
+    standby = new_cluster(3, *level)
+    standby("restore", folder, "--replace", "--new-standby", "--to", "event2", *PATIENTLY)
+    for wider in [], ["--to", "event3"]:
+        assert_feeder_is_refused(folder, standby, *wider)
+    assert_one_sentence(standby("restore", folder, "--to", "event3", expect=BAD_INPUT), "exactly")
+    assert "only the keys" in standby("restore", folder, *PATIENTLY).stdout
+    assert_feeder_is_refused(folder, standby, "--replace", "--to", "event2")
+
+
+def test_no_feeder_supersedes_a_takeover(new_cluster, tmp_path):
+    main, standby = new_cluster(), new_cluster()
+    with following("backup", tmp_path, main) as follower:
+        follower.catch_up()
+        standby("restore", tmp_path, "--replace", "--new-standby", *PATIENTLY)
+        load_rows(main)
+        follower.catch_up()
+    with restoring(standby, tmp_path) as takeover:
+        pause_when(takeover, lambda: standby("scan", "--limit", 1).stdout)
+        assert_feeder_is_refused(tmp_path, standby)
+        takeover.send_signal(signal.SIGCONT)
+        assert takeover.wait(TIMEOUT_S) == DONE
+    assert standby("count").stdout == f"{ROWS}\n"
+
+
+def test_a_takeover_tells_two_instants_of_one_number_apart_and_needs_no_file(new_cluster, tmp_path):
+    main, standby, folder = new_cluster(), new_cluster(), tmp_path / "instants"
+    sale = "add", "sold", 1, "--request-id", request_id(), *PATIENTLY
+    with following("backup", folder, main) as follower:
+        follower.catch_up()
+        standby("restore", folder, "--replace", "--new-standby", *PATIENTLY)
+        main(*sale)
+        follower.catch_up()
+    last = max(folder.glob("*.changes"))
+    at = re.search(r"as of (\S+Z)", roamtree("restore", folder, "--dry-run").stdout)[1]
+    with following("restore", folder, standby) as feeder:
+        wait_until(lambda: at in feeder.output.read_text())
+    last.unlink()
+    with following("backup", folder, main) as follower:
+        follower.catch_up()
+    for file in folder.glob("0*"):
+        if file.name[:10] > last.name[:10]:
+            file.unlink()
+    assert_one_sentence(standby("restore", folder, *PATIENTLY, expect=BAD_INPUT), "another backup", f"--at {at}")
+
+    shutil.rmtree(folder)
+    folder.mkdir()
+    standby("restore", folder, *PATIENTLY, expect=BAD_INPUT)
+    standby("restore", folder, "--at", at, *PATIENTLY)
+    standby(*sale, expect=UNKNOWN)
+    assert standby("add", "sold", 1, *PATIENTLY).stdout == "2\n"
+
+
 def test_read_only_credentials_are_told_that_they_cannot_feed(locked, new_cluster, tmp_path, key):
     with following("backup", tmp_path, new_cluster(), "--from", key, "--to", key + "~") as follower:
         follower.catch_up()
     assert "read-write" in locked("read-only", "restore", tmp_path, "--follow", expect=BAD_INPUT).stderr
     assert locked.cluster.status()["standby_lag_ms"] is None
+
+
+def upgrade(fleet):
+    for server in fleet.servers:
+        server.stop()
+        server.program = fleet.program = ROAMTREE
+        server.start()
+        fleet.await_health()
+    fleet.await_status(lambda status: status["feature_level"] > 6)
+
+
+@needs_last_release
+def test_a_standby_that_is_upgraded_in_the_middle_of_an_instant_takes_over(new_fleet, new_cluster, tmp_path):
+    main, standby, folder = new_cluster(3, "--feature-level", 6), new_fleet(program=LAST), tmp_path / "instants"
+    folder.mkdir()
+    with (following("backup", folder, main, program=LAST) as follower,
+          following("restore", folder, standby, program=LAST) as feeder):
+        feeder.catch_up()
+        feeder.process.send_signal(signal.SIGSTOP)
+        load_rows(main)
+        follower.catch_up()
+        pause_when(feeder.process, lambda: standby("scan", "--limit", 1).stdout)
+        standby("get", LAST_KEY, expect=NO)
+        upgrade(standby)
+        standby("restore", folder, *PATIENTLY)
+        standby("put", LAST_KEY, "sold", *PATIENTLY)
+        feeder.process.send_signal(signal.SIGCONT)
+        assert feeder.process.wait(TIMEOUT_S) == BAD_INPUT
+    standby("restore", folder, "--follow", "--replace", *PATIENTLY, program=LAST, expect=BAD_INPUT)
+    assert standby("get", LAST_KEY, *PATIENTLY).stdout == "sold\n"
+    assert standby("count", *PATIENTLY).stdout == f"{ROWS}\n"
+
+
+@needs_last_release
+@pytest.mark.parametrize("program", [LAST, ROAMTREE], ids=["old", "new"])
+def test_a_feeder_outlives_the_upgrade_of_its_standby(new_fleet, new_cluster, tmp_path, program):
+    main, standby, folder = new_cluster(), new_fleet(program=LAST), tmp_path / "instants"
+    folder.mkdir()
+    with following("backup", folder, main), following("restore", folder, standby, program=program) as feeder:
+        feeder.catch_up()
+        upgrade(standby)
+        main("put", "seat", "sold", *PATIENTLY)
+        feeder.catch_up()
+        if program == ROAMTREE:
+            wait_until(lambda: "standby" in standby("delete", "absent", expect=None).stderr)
+            standby("put", "seat", "other", "--timeout", 1, program=LAST, expect=None)
+    standby("restore", folder, *PATIENTLY)
+    standby("delete", "seat", "--if-value", "sold", *PATIENTLY)

@@ -22,13 +22,17 @@ struct Step {
 
 }  // namespace
 
+std::string restore_command(const KeyRange& range) {
+  std::string command = "roamtree restore BACKUP --only-absent --escaped";
+  for (const auto& [flag, key] : {std::pair("from", range.low), std::pair("to", range.high)}) {
+    if (key.empty()) continue;
+    command += fmt::format(" --{}='{}'", flag, absl::StrReplaceAll(escape(key), {{"'", "\\x27"}}));
+  }
+  return command;
+}
+
 std::string how_to_refill(const KeyRange& range) {
-  const auto quotable = [](const std::string& key) {
-    return absl::StrReplaceAll(escape(key), {{"'", "\\x27"}});
-  };
-  return fmt::format(
-      "  To refill them: roamtree restore FILE --only-absent --escaped --from='{}' --to='{}'",
-      quotable(range.low), quotable(range.high));
+  return "  To refill them: " + restore_command(range);
 }
 
 std::string in_words(const KeyRange& range) {

@@ -50,5 +50,7 @@ class OwnershipCheck {
 std::string in_words(const KeyRange& range);
 // A line with the command that restores the range, quoted for a shell.
 std::string how_to_refill(const KeyRange& range);
+// The command in that line, for a shell, whatever bytes the keys hold.
+std::string restore_command(const KeyRange& range);
 
 }  // namespace roamtree::admin

@@ -20,16 +20,6 @@ constexpr const char* kHowToUseOrphans =
     "\nIf any server's data directory has a folder `orphans`, it may hold those keys. `roamtree "
     "backup-orphans` makes a backup of such folders.";
 
-// For a shell, whatever bytes the keys hold.
-std::string restore_command(const KeyRange& range) {
-  std::string command = "roamtree restore BACKUP --only-absent --escaped";
-  for (const auto& [flag, key] : {std::pair("from", range.low), std::pair("to", range.high)}) {
-    if (key.empty()) continue;
-    command += fmt::format(" --{}='{}'", flag, absl::StrReplaceAll(escape(key), {{"'", "\\x27"}}));
-  }
-  return command;
-}
-
 std::vector<std::string> doubts_of(const GroupSalvage& salvage) {
   std::vector<std::string> lines;
   for (const KeyRange& range : salvage.unchecked()) {

@@ -113,6 +113,7 @@ void Capture::find_used_dates() {
 void Capture::reach_instant() {
   RT_REACHED("backup: an instant was reached");
   const std::shared_ptr<Attempt> attempt = std::move(attempt_);
+  progress_.attempt_of_instant = progress_.attempts;
   store_changes(attempt->mark.number);
   pb::BackupInstant instant;
   instant.set_time_ms(attempt->mark.time_ms);

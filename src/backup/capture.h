@@ -34,8 +34,9 @@ class Capture final : private client::ChangeReader::Listener {
     uint64_t changes = 0;
     // How often some keys have fallen behind.
     uint64_t setbacks = 0;
-    // How many marks have been asked for.
+    // How many marks have been asked for, and which of those made the last instant.
     uint64_t attempts = 0;
+    uint64_t attempt_of_instant = 0;
   };
 
   // `from` is a new place, or that of an instant's token. Its later patches must then be applied

@@ -85,6 +85,10 @@ inline constexpr FeatureLevel kPurgeAhead{3};
 // lists the restores that have not finished (group/unfinished_restores.h).
 inline constexpr FeatureLevel kCarefulLoads{4};
 
+// Group 0 records every restore, and groups fence its keys (backup/restore_jobs.h). The dates that
+// it bars hold for exactly those keys, whichever key a write begins at (group/group_time.h).
+inline constexpr FeatureLevel kRestoreJobs{7};
+
 // A write may have several steps, and leave intents in other groups (home/atomic/coordinator.h).
 inline constexpr FeatureLevel kAtomicWrites{4};
 

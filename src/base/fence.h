@@ -1,6 +1,6 @@
-// The numbers that keep a standby's earlier feeders out. cli/standby.h tells the protocol.
+// The numbers that keep superseded restores out. backup/restore_jobs.h tells the protocol.
 //
-// From its high end, a fence holds the standby's era, a count of its feeders, and random bits.
+// From its high end, a fence holds the cluster's era, a count of its restores, and random bits.
 #pragma once
 
 #include <algorithm>

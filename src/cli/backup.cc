@@ -67,8 +67,8 @@ KeyRange BackupRequest::range() const {
       "--from is not below --to, so the range is empty; give the lesser key to --from.");
 }
 
-pb::DateSet ask_for_dates(Client& client) {
-  const Result result = RequestDates::find_used(client);
+pb::DateSet ask_for_dates(Client& client, const KeyRange& keys) {
+  const Result result = RequestDates::find_used(client, keys);
   if (!result.ok()) throw Failure(result.outcome, result.message);
   pb::DateSet found;
   found.ParseFromString(result.value.value_or(""));
@@ -79,6 +79,7 @@ void back_up(const ClientOptions& options, const NewBackupRequest& request) {
   const KeyRange range = request.range();
   const bool is_to_file = !request.follow && request.path != "-";
   const auto file = is_to_file ? std::make_unique<DraftFile>(request.path) : nullptr;
+  if (is_to_file) file->require_no_rival();
   CaptureRunner runner(options);
   if (request.follow) {
     require_instants(runner);

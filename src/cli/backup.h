@@ -39,7 +39,7 @@ void back_up(const ClientOptions& options, const NewBackupRequest& request);
 // Prints what a backup would hold, as `dump` does.
 void dump_one_instant(const ClientOptions& options, const KeyRange& range);
 
-// What all branches answer to a pb::DatesQuery.
-pb::DateSet ask_for_dates(Client& client);
+// What the branches of these keys answer to a pb::DatesQuery.
+pb::DateSet ask_for_dates(Client& client, const KeyRange& keys = {});
 
 }  // namespace roamtree::cli

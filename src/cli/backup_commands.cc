@@ -7,6 +7,12 @@
 namespace roamtree::cli {
 namespace {
 
+// An empty bound is most likely a variable that was not set, and would stand for no bound at all.
+std::string parse_bound(std::string_view flag, const std::string& text) {
+  if (!text.empty()) return text;
+  throw bad_input("{} is empty; give a key, or leave the flag out for no bound.", flag);
+}
+
 // The requests' headers say why each flag is off by default.
 void add_backup(CLI::App& app, ClusterFlags& cluster) {
   const auto request = std::make_shared<NewBackupRequest>();
@@ -43,7 +49,7 @@ void add_restore(CLI::App& app, ClusterFlags& cluster) {
   add_parsed(command, "PATH", "", request->path, parse_path,
              "A file, a folder, or - for standard input")
       ->required();
-  add_range_flags(command, *request);
+  add_range_flags(command, *request, parse_bound);
   CLI::Option* at = add_parsed(
       command, "--at", "TIME", request->at_ms, parse_time,
       "Take the latest instant up to this, as in 2027-01-08T19:45:00Z or seconds since 1970");

@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "cli/failure.h"
+#include "net/system_clock.h"
 
 namespace roamtree::cli {
 namespace {
@@ -19,6 +20,8 @@ constexpr const char* kChanges = ".changes";
 // It has no colon, which some file systems and copying tools refuse.
 constexpr const char* kTimeInName = "%Y-%m-%dT%H%M%E3SZ";
 constexpr size_t kDigitsInName = 10;
+// By this much, the clock from which --at was read may be ahead of this machine's.
+constexpr uint64_t kMostSkewMs = 5000;
 
 std::string format_time_as(const char* format, uint64_t time_ms) {
   return absl::FormatTime(format, absl::FromUnixMillis(static_cast<int64_t>(time_ms)),
@@ -50,6 +53,14 @@ uint64_t parse_time(std::string_view flag, const std::string& text) {
       "{} cannot be '{}'; give a time with its zone, such as 2027-01-08T19:45:00Z or "
       "2027-01-08T20:45:00+01:00, or seconds since 1970.",
       flag, escape(text));
+}
+
+void require_past(uint64_t at_ms, uint64_t last_instant_ms) {
+  if (at_ms <= std::max(last_instant_ms, to_unix_ms(net::SystemClock().wall())) + kMostSkewMs)
+    return;
+  throw bad_input(
+      "--at is {}, which has not come yet; check its zone, or leave it out for the latest instant.",
+      format_time(at_ms));
 }
 
 std::string file_name_of(const pb::BackupHeader& header, uint64_t time_ms) {
@@ -85,16 +96,49 @@ uint64_t BackupFolder::latest(std::optional<uint64_t> up_to_ms) const {
     throw bad_input("{} holds no instant; give a folder in which `backup --follow` has stored one.",
                     path_.string());
   }
-  for (const auto& [number, files] : std::views::reverse(instants_)) {
-    if (files.time_ms > up_to_ms.value_or(UINT64_MAX)) continue;
-    if (files.time_ms == up_to_ms || has(number + 1) || number == instants_.rbegin()->first) {
-      return number;
-    }
-    throw bad_input("{} lacks the changes numbered {}; copy that file, or give --at {}.",
-                    path_.string(), number + 1, format_time(files.time_ms));
+  const uint64_t last = instants_.rbegin()->first;
+  if (!up_to_ms) return last;
+  std::vector<uint64_t> exact;
+  std::vector<uint64_t> found;
+  for (const auto& [number, files] : instants_) {
+    if (files.time_ms == *up_to_ms) exact.push_back(number);
+    if (files.time_ms > *up_to_ms) continue;
+    if (number == last || time_of(first_after(number)) > *up_to_ms) found.push_back(number);
   }
-  throw bad_input("The first instant in {} is {}; give --at a later time.", path_.string(),
-                  format_time(instants_.begin()->second.time_ms));
+  if (exact.size() == 1) return exact.front();
+  if (found.empty()) {
+    throw bad_input("The first instant in {} is {}; give --at a later time.", name(),
+                    format_time(instants_.begin()->second.time_ms));
+  }
+  if (found.size() > 1) {
+    throw bad_input(
+        "The cluster's time went back, so --at fits two instants of {}; give exactly {} for the "
+        "earlier, or {} for the later.",
+        name(), format_time(time_of(found.front())), format_time(time_of(found.back())));
+  }
+  const uint64_t number = found.front();
+  if (number == last) require_past(*up_to_ms, time_of(last));
+  if (number == last || has(number + 1)) return number;
+  throw bad_input("{} lacks the changes numbered {}; copy that file, or give --at {}.", name(),
+                  number + 1, format_time(time_of(number)));
+}
+
+uint64_t BackupFolder::first_after(uint64_t number) const {
+  const auto next = instants_.upper_bound(number);
+  return next == instants_.end() ? 0 : next->first;
+}
+
+uint64_t BackupFolder::last_before_rollback() const {
+  const uint32_t rollbacks = instant_of(latest()).rollbacks();
+  if (rollbacks == 0) return 0;
+  const auto first_since = std::ranges::partition_point(instants_, [&](const auto& instant) {
+    return instant_of(instant.first).rollbacks() < rollbacks;
+  });
+  return first_since == instants_.begin() ? 0 : std::prev(first_since)->first;
+}
+
+pb::BackupInstant BackupFolder::instant_of(uint64_t number) const {
+  return CheckedBackup(std::vector{file_of(number)}, /*shows_progress=*/false).instant();
 }
 
 pb::BackupHeader BackupFolder::header() const {
@@ -142,16 +186,35 @@ std::unique_ptr<CheckedBackup> BackupFolder::check(uint64_t number) const {
   return backup;
 }
 
-// The latest go first, so that whatever is left can be restored.
-void BackupFolder::remove_before(uint64_t time_ms) const {
-  bool is_needed = true;
+// A whole file and the changes up to the next one are kept or removed together. The latest go
+// first, so that whatever is left can be restored.
+void BackupFolder::remove_older_than(Duration age, const pb::BackupInstant& latest) const {
+  const auto is_old = [&](const Files& files) {
+    return files.time_ms + age / 1ms <= latest.time_ms() &&
+           fs::file_time_type::clock::now() -
+                   fs::last_write_time(files.changes.empty() ? files.whole : files.changes) >=
+               age;
+  };
+  std::vector<uint64_t> wholes;
   for (const auto& [number, files] : std::views::reverse(instants_)) {
-    if (is_needed) {
-      is_needed = files.whole.empty() || files.time_ms > time_ms;
-      continue;
-    }
-    for (const std::string& path : {files.changes, files.whole}) {
-      if (!path.empty()) fs::remove(path);
+    const bool begins_run = !files.whole.empty() || number == instants_.begin()->first;
+    if (begins_run && (!wholes.empty() || is_old(files))) wholes.push_back(number);
+  }
+  std::vector<uint32_t> rollbacks(wholes.size());
+  std::ranges::transform(wholes, rollbacks.begin(), [&](uint64_t number) {
+    return latest.rollbacks() == 0 || number == 1 ? 0 : instant_of(number).rollbacks();
+  });
+  const auto has_rollback = [&](size_t run) {
+    return run < wholes.size() && rollbacks[run] != rollbacks[run - 1];
+  };
+  for (size_t run = 1; run < wholes.size(); run++) {
+    if (has_rollback(run)) continue;
+    for (auto instant = instants_.find(wholes[run - 1]); instant->first != wholes[run];) {
+      const auto& [number, files] = *--instant;
+      // By these changes a standby may have to tell that it has reached the rollback.
+      const bool keeps_changes = number == wholes[run] && has(number - 1) && has_rollback(run + 1);
+      if (!files.changes.empty() && !keeps_changes) fs::remove(files.changes);
+      if (!files.whole.empty()) fs::remove(files.whole);
     }
   }
 }

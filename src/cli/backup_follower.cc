@@ -25,6 +25,9 @@ constexpr Duration kPeriod = 2s;
 constexpr uint64_t kLeastBytesToMerge = 64 << 20;
 constexpr uint64_t kMostFilesToMerge = 20'000;
 constexpr uint64_t kInstantsBetweenRemovals = 300;
+// The next instants have the first claim on the disk, so a merge leaves them a quarter of the last
+// whole file's size, and at least this.
+constexpr uint64_t kLeastBytesLeftByMerge = 16 << 20;
 
 // One file of the folder, while it is being written.
 class InstantFile {
@@ -59,12 +62,18 @@ class InstantFile {
 };
 
 // Merges the files of an instant into a whole one. Returns its size, or zero if it was stopped.
-uint64_t write_whole_file(const fs::path& folder, uint64_t number) {
+// Throws a Failure rather than leave less than `spare_bytes` on the disk.
+uint64_t write_whole_file(const fs::path& folder, uint64_t number, uint64_t spare_bytes) {
   CheckedBackup parts(BackupFolder(folder).files_of(number), /*shows_progress=*/false);
   pb::BackupHeader header = parts.header();
   header.set_number(number);
   InstantFile file(folder, header);
-  backup::PatchWriter patches([&](pb::Patch patch) { file.add(std::move(patch)); });
+  backup::PatchWriter patches([&](pb::Patch patch) {
+    if (fs::space(folder).available < spare_bytes) {
+      throw bad_input("The disk of {} lacks room for a copy of the index.", folder.string());
+    }
+    file.add(std::move(patch));
+  });
   for (auto reading = parts.read({}); const std::optional<tree::Row> row = reading.next();) {
     if (is_stop_requested) return 0;
     if (row->expiry != backup::kErased) patches.add(*row);
@@ -116,14 +125,35 @@ class Follower {
 
   void run() {
     catch_stop_requests();
-    while (!is_stop_requested) {
-      for (const pb::BackupBlock& block : runner_.run()) {
-        block.has_instant() ? store(block.instant()) : file_->add(block);
-      }
-    }
+    while (!is_stop_requested) take_blocks();
+    store_last_instant();
   }
 
  private:
+  // Returns whether one of them ended an instant.
+  bool take_blocks() {
+    const uint64_t number = header_.number();
+    for (const pb::BackupBlock& block : runner_.run()) {
+      block.has_instant() ? store(block.instant()) : file_->add(block);
+    }
+    return header_.number() != number;
+  }
+
+  // An instant that is under way may be older than the request to stop.
+  void store_last_instant() {
+    const uint64_t attempts = runner_.progress().attempts;
+    const Duration patience = runner_.timeout() + kPeriod;
+    auto give_up_at = std::chrono::steady_clock::now() + patience;
+    while (runner_.progress().attempt_of_instant <= attempts) {
+      if (std::chrono::steady_clock::now() >= give_up_at) {
+        throw Failure(Outcome::kRefused,
+                      "No last instant could be taken, so the folder lacks any write since the "
+                      "last one that was printed.");
+      }
+      if (take_blocks()) give_up_at = std::chrono::steady_clock::now() + patience;
+    }
+  }
+
   void begin(client::StreamPlace from) {
     const std::string draft = fmt::format("instant{}", kDraftMark);
     for (const fs::directory_entry& entry : fs::directory_iterator(path_)) {
@@ -145,6 +175,7 @@ class Follower {
     const std::unique_ptr<CheckedBackup> last = folder.check(folder.latest());
     for (const std::string& file : folder.files_of(last->number())) count(fs::file_size(file));
     last_ = last->instant();
+    if (keep_) folder.remove_older_than(*keep_, last_);
     header_.set_series(found.series());
     header_.set_number(last->number() + 1);
     header_.set_since_ms(last->instant().time_ms());
@@ -168,7 +199,7 @@ class Follower {
     last_ = instant;
     print(fmt::format("Stored the instant {}.\n", format_time(instant.time_ms())));
     flush_output();
-    tidy(instant.time_ms());
+    tidy();
     header_.set_number(header_.number() + 1);
     header_.set_since_ms(instant.time_ms());
     file_ = std::make_unique<InstantFile>(path_, header_);
@@ -180,21 +211,42 @@ class Follower {
     files_++;
   }
 
-  void tidy(uint64_t now_ms) {
-    const bool has_merged = merging_.valid();
-    if (has_merged) {
-      if (merging_.wait_for(0s) != std::future_status::ready) return;
-      whole_bytes_ = merging_.get();
+  // Merges and removes files on another thread. No instant depends on that, so a failure is only
+  // reported, and the merge is put off for twice as long each time.
+  void tidy() {
+    if (tidying_.valid()) {
+      if (tidying_.wait_for(0s) != std::future_status::ready) return;
+      try {
+        if (const uint64_t merged_bytes = tidying_.get(); merged_bytes != 0) {
+          whole_bytes_ = merged_bytes;
+          is_merge_due_ = false;
+          instants_put_off_ = 1;
+          next_removal_ = 0;
+        }
+      } catch (const Failure& failure) {
+        print_aside(
+            fmt::format("Old files cannot be merged and removed yet: {}\n", failure.what()));
+        instants_put_off_ = std::min(2 * instants_put_off_, kInstantsBetweenRemovals);
+        next_merge_ = header_.number() + instants_put_off_;
+      }
     }
-    if (keep_ && (has_merged || header_.number() % kInstantsBetweenRemovals == 0)) {
-      BackupFolder(path_).remove_before(now_ms - std::min<uint64_t>(now_ms, *keep_ / 1ms));
-    }
-    const bool is_due =
+    is_merge_due_ |=
         changed_bytes_ >= std::max(whole_bytes_, kLeastBytesToMerge) || files_ >= kMostFilesToMerge;
-    // The next instants have the first claim on the disk.
-    if (!is_due || fs::space(path_).available < 2 * (whole_bytes_ + changed_bytes_)) return;
-    merging_ = std::async(std::launch::async, write_whole_file, path_, header_.number());
-    changed_bytes_ = files_ = 0;
+    // On a disk that is nearly full, files go as soon as they are old enough.
+    const bool is_urgent =
+        header_.number() % 2 == 0 &&
+        fs::space(path_).available < 2 * std::max(whole_bytes_, kLeastBytesToMerge);
+    if (keep_ && (header_.number() >= next_removal_ || is_urgent)) {
+      next_removal_ = header_.number() + kInstantsBetweenRemovals;
+      tidying_ = std::async(std::launch::async, [path = path_, keep = *keep_, last = last_] {
+        BackupFolder(path).remove_older_than(keep, last);
+        return uint64_t{0};
+      });
+    } else if (is_merge_due_ && header_.number() >= next_merge_) {
+      tidying_ = std::async(std::launch::async, write_whole_file, path_, header_.number(),
+                            std::max(whole_bytes_ / 4, kLeastBytesLeftByMerge));
+      changed_bytes_ = files_ = 0;
+    }
   }
 
   CaptureRunner& runner_;
@@ -209,7 +261,13 @@ class Follower {
   uint64_t whole_bytes_ = 0;
   uint64_t changed_bytes_ = 0;
   uint64_t files_ = 0;
-  std::future<uint64_t> merging_;
+  bool is_merge_due_ = false;
+  // The numbers of the instants before which neither is tried.
+  uint64_t next_merge_ = 0;
+  uint64_t next_removal_ = 0;
+  uint64_t instants_put_off_ = 1;
+  // It gives the size of the whole file that it has written, if any.
+  std::future<uint64_t> tidying_;
 };
 
 }  // namespace

@@ -10,7 +10,8 @@
 
 namespace roamtree::cli {
 
-// Returns at SIGTERM or SIGINT.
+// At SIGTERM or SIGINT it stores an instant that is later than the signal, and returns. It throws a
+// Failure if it cannot.
 void follow_into_folder(CaptureRunner& runner, const NewBackupRequest& request);
 
 }  // namespace roamtree::cli

@@ -71,8 +71,8 @@ bool CheckedBackup::follows(const pb::BackupHeader& next) const {
          next.has_since_ms() && next.since_ms() == instant_.time_ms();
 }
 
-KeyRange CheckedBackup::clip(const KeyRange& wanted) const {
-  const KeyRange saved{header_.low(), header_.high()};
+KeyRange clip(const pb::BackupHeader& header, const KeyRange& wanted) {
+  const KeyRange saved{header.low(), header.high()};
   if (saved.overlaps(wanted)) {
     return {std::max(wanted.low, saved.low), std::string(lower_high(wanted.high, saved.high))};
   }

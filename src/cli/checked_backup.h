@@ -13,6 +13,9 @@
 
 namespace roamtree::cli {
 
+// The part of `wanted` that was backed up. Throws a Failure if there is none.
+KeyRange clip(const pb::BackupHeader& header, const KeyRange& wanted);
+
 class CheckedBackup {
  public:
   // Each file but the first must hold the changes since the one before. A lone "-" is standard
@@ -31,8 +34,6 @@ class CheckedBackup {
   // Tells this backup from all others. For an instant, it is the sum of its series and its number.
   uint64_t id() const { return id_; }
 
-  // The part of `wanted` that was backed up. Throws a Failure if there is none.
-  KeyRange clip(const KeyRange& wanted) const;
   RowSource rows(const KeyRange& range);
   // Visits, in order, each key of the range that the index or the backup holds. The row of
   // whichever does not hold it is null.

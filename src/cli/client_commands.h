@@ -55,9 +55,9 @@ void add_key_operand(CLI::App& command, auto& request) {
 }
 
 // `request` has `from`, `to` and `escaped`.
-void add_range_flags(CLI::App& command, auto& request) {
-  add_parsed(command, "--from", "KEY", request.from, verbatim, "The least key, included");
-  add_parsed(command, "--to", "KEY", request.to, verbatim, "The key to stop before");
+void add_range_flags(CLI::App& command, auto& request, decltype(&verbatim) parse = verbatim) {
+  add_parsed(command, "--from", "KEY", request.from, parse, "The least key, included");
+  add_parsed(command, "--to", "KEY", request.to, parse, "The key to stop before");
   // Off by default, for the same reason as in add_key_operand.
   command.add_flag("--escaped", request.escaped, "--from and --to use \\xNN");
 }

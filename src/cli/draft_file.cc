@@ -1,6 +1,7 @@
 #include "cli/draft_file.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include "cli/failure.h"
@@ -21,6 +22,21 @@ DraftFile::DraftFile(const fs::path& path) : path_(path) {
   file_ = net::Descriptor(mkostemp(draft.data(), O_CLOEXEC));
   check(static_cast<bool>(file_));
   draft_ = draft;
+}
+
+// Each locks its own draft before it looks, so of two that begin together at least one is refused.
+void DraftFile::require_no_rival() const {
+  if (draft_.empty()) return;
+  check(flock(file_.get(), LOCK_EX) == 0);
+  const std::string prefix = fmt::format("{}{}", path_.string(), kDraftMark);
+  for (const fs::directory_entry& entry : fs::directory_iterator(path_.parent_path())) {
+    if (entry.path() == draft_ || !entry.path().string().starts_with(prefix)) continue;
+    const net::Descriptor other(open(entry.path().c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+    if (other && flock(other.get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+      throw bad_input("Another backup is writing {}; stop that one first, or give another name.",
+                      path_.string());
+    }
+  }
 }
 
 DraftFile::~DraftFile() {

@@ -21,6 +21,8 @@ class DraftFile {
   DraftFile(const DraftFile&) = delete;
   ~DraftFile();
 
+  // Throws if another process is writing the path. It might finish last, with older rows.
+  void require_no_rival() const;
   void write(std::string_view bytes) const;
   void commit() { commit_as(path_); }
   // The path must be in the same folder.

@@ -29,10 +29,11 @@ constexpr size_t kBatchesInFlight = 4;
 // Sends batches without waiting for each, except where their order could show.
 class Pipeline {
  public:
-  Pipeline(Client& client, bool if_absent) : client_(client), if_absent_(if_absent) {}
+  Pipeline(Client& client, LoadMode mode) : client_(client), mode_(mode) {}
 
-  // Without `may_repeat`, no other batch has any of these keys.
-  void send(std::vector<Row> rows, bool may_repeat) {
+  // Without `may_repeat`, no other batch has any of these keys. `next_key` is the first of the
+  // next batch.
+  void send(std::vector<Row> rows, bool may_repeat, const std::string& next_key = "") {
     Batch batch{.rows = rows.size()};
     if (may_repeat) {
       for (const Row& row : rows) batch.key_hashes.insert(std::hash<std::string>()(row.key));
@@ -43,8 +44,10 @@ class Pipeline {
     batch.result = promise->get_future();
     in_flight_.push_back(std::move(batch));
     const auto done = [promise](Result result) { promise->set_value(std::move(result)); };
-    if (if_absent_) return RequestDates::load_absent(client_, std::move(rows), done);
-    client_.load(std::move(rows), {}, done);
+    if (mode_ == LoadMode::kOverwrite) return client_.load(std::move(rows), {}, done);
+    RequestDates::load_absent(client_, std::move(rows),
+                              mode_ == LoadMode::kIfAbsent ? std::nullopt : std::optional(next_key),
+                              done);
   }
 
   void finish() {
@@ -93,7 +96,7 @@ class Pipeline {
   }
 
   Client& client_;
-  const bool if_absent_;
+  const LoadMode mode_;
   std::deque<Batch> in_flight_;
   uint64_t answered_ = 0;
   Stored stored_;
@@ -153,9 +156,9 @@ void finish_spool(std::fstream& spool) {
   throw bad_input("Cannot keep a copy of the input; set TMPDIR to a folder with more room.");
 }
 
-Stored store_rows(Client& client, const RowSource& next_row, bool if_absent) {
+Stored store_rows(Client& client, const RowSource& next_row, LoadMode mode) {
   ProgressLine progress;
-  Pipeline pipeline(client, if_absent);
+  Pipeline pipeline(client, mode);
   const auto next_batch = [&] {
     try {
       return read_batch(next_row);
@@ -166,8 +169,9 @@ Stored store_rows(Client& client, const RowSource& next_row, bool if_absent) {
                                                    pipeline.answered(), failure.what()));
     }
   };
-  for (auto rows = next_batch(); !rows.empty(); rows = next_batch()) {
-    pipeline.send(std::move(rows), /*may_repeat=*/false);
+  for (auto rows = next_batch(); !rows.empty();) {
+    std::vector<Row> batch = std::exchange(rows, next_batch());
+    pipeline.send(std::move(batch), /*may_repeat=*/false, rows.empty() ? "" : rows.front().key);
     progress.show(fmt::format("Stored {} rows", pipeline.answered()));
   }
   pipeline.finish();
@@ -225,7 +229,7 @@ CheckedFile::BatchSource CheckedFile::read_again() {
 
 Stored CheckedFile::store(Client& client) {
   ProgressLine progress;
-  Pipeline pipeline(client, /*if_absent=*/false);
+  Pipeline pipeline(client, LoadMode::kOverwrite);
   const BatchSource next_batch = read_again();
   for (auto rows = next_batch(); !rows.empty(); rows = next_batch()) {
     pipeline.send(std::move(rows), /*may_repeat=*/true);

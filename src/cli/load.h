@@ -29,9 +29,16 @@ struct Stored {
   uint64_t kept_keys = 0;
 };
 
-// No key may come twice. With `if_absent`, a key that holds something keeps it. `client` must have
-// its own thread.
-Stored store_rows(Client& client, const RowSource& next_row, bool if_absent);
+enum class LoadMode {
+  kOverwrite,
+  // A key that holds something keeps it.
+  kIfAbsent,
+  // The groups also note which keys are done (group/restore_fences.h). The rows must be in order.
+  kIfAbsentAndNoted,
+};
+
+// No key may come twice. `client` must have its own thread.
+Stored store_rows(Client& client, const RowSource& next_row, LoadMode mode);
 
 // A file without a name, so that it is gone however the command ends.
 std::fstream open_spool();

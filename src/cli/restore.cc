@@ -2,177 +2,26 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <future>
 #include <memory>
+#include <random>
 #include <thread>
 
+#include "admin/ownership_check.h"
 #include "base/serialize.h"
-#include "cli/backup_folder.h"
-#include "cli/checked_backup.h"
-#include "cli/eraser.h"
-#include "cli/failure.h"
+#include "cli/instant_loader.h"
 #include "cli/own_prefixes.h"
+#include "cli/records.h"
 #include "cli/standby.h"
 #include "cli/stop_request.h"
-#include "cli/terminal.h"
-#include "client/request_dates.h"
-#include "net/system_clock.h"
 
 namespace roamtree::cli {
 namespace {
 
-class Restore {
- public:
-  Restore(Client& client, const RestoreRequest& request, CheckedBackup& backup)
-      : client_(client),
-        replaces_(request.replace),
-        range_(backup.clip(request.range())),
-        backup_(backup) {}
-  // A standby's first.
-  Restore(Client& client, const pb::Standby& standby, CheckedBackup& backup)
-      : client_(client),
-        replaces_(standby.replaces()),
-        range_{standby.low(), standby.high()},
-        backup_(backup) {}
-
-  void require_no_keys() {
-    const pb::Restores unfinished = ask_for_dates(client_).unfinished();
-    const auto is_unfinished_at = [&](std::string_view key) {
-      return std::ranges::any_of(unfinished.restores(), [&](const pb::Restore& restore) {
-        return restore.backup() == backup_.id() &&
-               Position{key}.within(restore.low(), restore.high());
-      });
-    };
-    compare([&](const Row* present, const Row* saved) {
-      if (present == nullptr) return;
-      // The servers may have moved a hold's end since it was stored.
-      const bool is_equal = saved != nullptr && present->value == saved->value &&
-                            present->expires_at.has_value() == saved->expires_at.has_value();
-      if (is_equal && is_unfinished_at(present->key)) return;
-      throw bad_input(
-          "Nothing was restored, since the range already holds the key '{}'; give --from and --to "
-          "for a range that holds none, --only-absent to keep what it holds, or --replace to "
-          "overwrite and erase that.",
-          escape(present->key));
-    });
-  }
-
-  void print_changes() {
-    const WallTime now = net::SystemClock().wall();
-    uint64_t added = 0;
-    uint64_t overwritten = 0;
-    uint64_t erased = 0;
-    uint64_t unchanged = 0;
-    uint64_t ended = 0;
-    compare([&](const Row* present, const Row* saved) {
-      const bool has_ended = saved != nullptr && saved->expires_at && *saved->expires_at <= now;
-      if (has_ended) ended++;
-      if (saved == nullptr || has_ended) {
-        if (replaces_ && present != nullptr) erased++;
-      } else if (present == nullptr) {
-        added++;
-      } else if (!replaces_ || is_same(*present, *saved)) {
-        unchanged++;
-      } else {
-        overwritten++;
-      }
-    });
-    print(fmt::format(
-        "Nothing was changed. A restore would add {} rows, overwrite {}, erase {}, leave {} as "
-        "they are, and skip {} that have ended.\n",
-        added, overwritten, erased, unchanged, ended));
-  }
-
-  void run() {
-    const bool is_listed = begin();
-    const uint64_t erased = replaces_ ? erase_others() : 0;
-    Stored stored;
-    try {
-      stored = store_rows(client_, backup_.rows(range_), /*if_absent=*/!replaces_);
-    } catch (const Failure& failure) {
-      if (erased == 0 || failure.exit_code == static_cast<int>(Outcome::kUnknown)) throw;
-      throw interrupted(failure.what());
-    }
-    if (is_listed) {
-      const Result result = tell_branches({}, /*has_finished=*/true);
-      if (!result.ok()) throw interrupted(result.message);
-    }
-
-    print(fmt::format("Restored {} rows.\n", stored.rows));
-    if (stored.ended_rows > 0) {
-      print(fmt::format("Skipped {} rows that had ended.\n", stored.ended_rows));
-    }
-    if (erased > 0) print(fmt::format("Erased {} keys.\n", erased));
-    if (stored.kept_keys > 0) {
-      print(fmt::format("Skipped {} rows whose keys hold other values now.\n", stored.kept_keys));
-    }
-  }
-
- private:
-  static bool is_same(const Row& one, const Row& other) {
-    return one.value == other.value && one.expires_at == other.expires_at;
-  }
-
-  static Failure interrupted(std::string_view cause) {
-    return {Outcome::kUnknown,
-            fmt::format("The restore stopped part of the way, so run it again: {}", cause)};
-  }
-
-  void compare(const CheckedBackup::Visitor& visit) { backup_.compare(client_, range_, visit); }
-
-  Result tell_branches(pb::DateSet dates, bool has_finished) {
-    pb::Restore& restore = *dates.mutable_restore();
-    restore.set_backup(backup_.id());
-    restore.set_low(range_.low);
-    restore.set_high(range_.high);
-    restore.set_finished(has_finished);
-    return RequestDates::bar(client_, serialize(dates));
-  }
-
-  // Returns whether the groups now list this restore, which takes the level kCarefulLoads.
-  bool begin() {
-    const pb::DateSet& dates = backup_.instant().used_dates();
-    const Result told = tell_branches(dates, /*has_finished=*/false);
-    if (is_supported(told)) return true;
-    if (!replaces_) {
-      throw bad_input(
-          "Below feature level 4 a restore may overwrite a write that is made meanwhile; finish "
-          "the upgrade, or stop all writers and give --replace.");
-    }
-    if (!dates.intervals().empty()) is_supported(RequestDates::bar(client_, serialize(dates)));
-    return false;
-  }
-
-  // Whether a bar was set, and not declined for the cluster's feature level. Throws otherwise.
-  static bool is_supported(const Result& bar) {
-    if (bar.ok() || bar.outcome == Outcome::kNo) return bar.ok();
-    if (bar.outcome != Outcome::kUnknown) throw Failure(bar.outcome, bar.message);
-    throw Failure(Outcome::kRefused,
-                  "The restore stopped before it had stored any row; run it again once `roamtree "
-                  "status` shows the cluster serving.");
-  }
-
-  // Only the servers can tell whether a saved hold has ended, and will then skip it. So a key that
-  // such a hold may or may not overwrite is erased too.
-  uint64_t erase_others() {
-    try {
-      Eraser eraser(client_);
-      compare([&](const Row* present, const Row* saved) {
-        if (present == nullptr) return;
-        if (saved == nullptr || (saved->expires_at && !is_same(*present, *saved))) {
-          eraser.erase(present->key);
-        }
-      });
-      return eraser.finish();
-    } catch (const Failure& failure) {
-      throw interrupted(failure.what());
-    }
-  }
-
-  Client& client_;
-  const bool replaces_;
-  const KeyRange range_;
-  CheckedBackup& backup_;
-};
+using backup::keys_of;
+using backup::RestorePlan;
+using backup::RestoreWish;
+using Verdict = RestorePlan::Verdict;
 
 bool is_for_standby(const RestoreRequest& request) { return request.follow || request.new_standby; }
 
@@ -192,54 +41,331 @@ std::unique_ptr<CheckedBackup> check_file(const RestoreRequest& request) {
   if (request.at_ms && (time_ms == 0 || time_ms > *request.at_ms)) {
     throw bad_input("{} holds no instant up to that time; leave out --at.", request.path);
   }
+  if (request.at_ms) require_past(*request.at_ms, time_ms);
   return backup;
 }
 
-// Returns the record of the standby, if it begins one.
-pb::Standby restore_checked(Client& client, const RestoreRequest& request, CheckedBackup& backup) {
-  Restore job(client, request, backup);
-  if (!request.replace && !request.only_absent) job.require_no_keys();
-  if (request.at_ms || is_folder(request)) {
-    print(fmt::format("The instant is {}.\n", format_time(backup.instant().time_ms())));
-  }
-  if (request.dry_run) {
-    job.print_changes();
-    return {};
-  }
-  if (request.replace && !request.follow) end_standby_over(client, backup.clip(request.range()));
-  pb::Standby standby;
-  if (is_for_standby(request)) standby = begin_standby(client, backup, request);
-  job.run();
-  if (is_for_standby(request)) note_first_restore(client, standby);
-  return standby;
+RestoreWish wish_of(const RestoreRequest& request) {
+  RestoreWish wish{.is_folder = is_folder(request),
+                   .has_bounds = !request.from.empty() || !request.to.empty()};
+  if (request.replace) wish.mode = RestoreWish::Mode::kReplace;
+  if (request.only_absent) wish.mode = RestoreWish::Mode::kOnlyAbsent;
+  if (request.follow) wish.purpose = RestoreWish::Purpose::kFeed;
+  if (request.new_standby) wish.purpose = RestoreWish::Purpose::kNewStandby;
+  wish.job.set_at_ms(request.at_ms.value_or(0));
+  wish.job.set_low(request.range().low);
+  wish.job.set_high(request.range().high);
+  return wish;
 }
 
-void carry_on(Client& client, const RestoreRequest& request, pb::Standby standby) {
-  require_fit(request, client, standby);
-  if (!request.dry_run) claim_standby(client, standby);
-  if (standby.number() == 0) {
-    const auto backup = BackupFolder(request.path).check(standby.next_number());
-    Restore job(client, standby, *backup);
-    if (request.dry_run) return job.print_changes();
-    job.run();
-    note_first_restore(client, standby);
-  }
-  feed_standby(client, request, standby);
+// It changes at every claim, end and rescue, but not as a feeder goes on.
+std::vector<uint64_t> fences_in(const pb::RestoreRecord& record) {
+  std::vector fences{record.last_fence()};
+  for (const pb::RestoreJob& job : record.jobs()) fences.push_back(job.fence());
+  return fences;
 }
 
-// A folder may have grown since a restore from it was interrupted. That one is then finished.
-uint64_t choose_instant(Client& client, const RestoreRequest& request, const BackupFolder& folder) {
-  if (request.at_ms || request.replace || request.only_absent) return folder.latest(request.at_ms);
-  const uint64_t series = folder.header().series();
-  const pb::Restores unfinished = ask_for_dates(client).unfinished();
-  for (const pb::Restore& restore : unfinished.restores()) {
-    const uint64_t number = restore.backup() - series;
-    if (folder.has(number) && request.range().overlaps({restore.low(), restore.high()})) {
-      return number;
+Failure refusal_of(const RestorePlan& plan, std::string_view first_key) {
+  const std::string keys = admin::in_words(keys_of(plan.job));
+  const std::string instant =
+      plan.job.time_ms() != 0 ? "the instant " + format_time(plan.job.time_ms()) : "a plain scan";
+  switch (plan.verdict) {
+    case Verdict::kBegunMeanwhile:
+      return bad_input(
+          "Another restore of these keys, or a rescue, has begun since this one was started, so "
+          "this one has stored nothing.");
+    case Verdict::kUnfinished:
+      return bad_input(
+          "The range already holds a part of {}, whose restore of the keys {} is unfinished; run "
+          "that one again{}, or give --replace for those keys.",
+          instant, keys, plan.job.replaces() ? " with --replace" : "");
+    case Verdict::kTooManyJobs:
+      return bad_input(
+          "Too many restores are unfinished; finish some, such as that of {} for the keys {}.",
+          instant, keys);
+    case Verdict::kIsStandby:
+      return bad_input(
+          "The cluster is a standby for the keys {}; take over first, by a restore of its folder "
+          "with no flag, or give --replace for all those keys.",
+          keys);
+    case Verdict::kStandbyOfOtherFolder:
+      return bad_input("The cluster is a standby of another folder; {}.", kHowToBeginAgain);
+    case Verdict::kStandbyOfOtherKeys:
+      return bad_input("The cluster is a standby for exactly the keys {}; give that range, or {}.",
+                       keys, kHowToBeginAgain);
+    case Verdict::kMayBeLive:
+      return bad_input(
+          "The cluster may be in use after a takeover, a restore or a rescue, and what it already "
+          "holds "
+          "may be newer than the folder; {}.",
+          kHowToBeginAgain);
+    default:
+      return holds_key(first_key);
+  }
+}
+
+// One run of the command.
+class Restore {
+ public:
+  // `file` is null for a folder.
+  Restore(const RestoreRequest& request, JobOwner owner, std::unique_ptr<CheckedBackup> file)
+      : request_(request),
+        owner_(std::move(owner)),
+        client_(owner_.client()),
+        wish_(wish_of(request)),
+        backup_(std::move(file)) {
+    wish_.fence_at_start = owner_.record().last_fence();
+    wish_.era_at_start = owner_.era_at_start();
+  }
+
+  void run() {
+    wish_.is_folder ? describe_folder() : describe_backup();
+    const RestorePlan plan = claim();
+    if (request_.dry_run) return print_plan(plan);
+    try {
+      carry_out(plan);
+    } catch (const Failure&) {
+      // A run that has been superseded must not tell its script to run it again.
+      if (!has_given_up_) owner_.require_job();
+      throw;
     }
   }
-  return folder.latest();
-}
+
+ private:
+  void describe(const pb::BackupHeader& header) {
+    const KeyRange range = clip(header, request_.range());
+    wish_.job.set_cluster(header.cluster());
+    wish_.job.set_series(header.series());
+    wish_.job.set_low(range.low);
+    wish_.job.set_high(range.high);
+  }
+
+  void describe_backup() {
+    describe(backup_->header());
+    wish_.job.set_series(backup_->id() - backup_->number());
+    wish_.job.set_next_number(backup_->number());
+    wish_.job.set_time_ms(backup_->instant().time_ms());
+    wish_.job.set_next_time_ms(backup_->instant().time_ms());
+    wish_.job.set_rollbacks(backup_->instant().rollbacks());
+    wish_.job.set_used_dates(serialize(backup_->instant().used_dates()));
+    wish_.job.set_fed_ms(owner_.cluster_time_ms());
+  }
+
+  void describe_folder() {
+    // A takeover at the standby's own instant needs no file.
+    const pb::RestoreJob* standby = backup::exclusive_job_in(owner_.record());
+    if (standby != nullptr && request_.at_ms && backup::asks_to_take_over(wish_, *standby)) {
+      return;
+    }
+    const BackupFolder folder(request_.path);
+    if (folder.empty() && standby != nullptr && standby->number() != 0) {
+      // This fails, and says what can be done.
+      check_takeover(*standby, folder);
+    }
+    describe(folder.header());
+    if (request_.at_ms) {
+      wish_.job.set_next_number(folder.latest(request_.at_ms));
+      wish_.job.set_time_ms(folder.time_of(wish_.job.next_number()));
+    }
+    if (!is_for_standby(request_)) return;
+    if (owner_.level() < kMarks) {
+      throw Failure(Outcome::kRefused,
+                    "A standby needs feature level 6; finish its upgrade first.");
+    }
+    if (owner_.cluster() == wish_.job.cluster()) {
+      throw bad_input(
+          "A cluster cannot be its own standby; give --cluster the standby's addresses.");
+    }
+  }
+
+  // Plans until a plan has passed its checks, and the record has not changed under it.
+  RestorePlan claim() {
+    std::optional<std::pair<Verdict, uint64_t>> checked;
+    std::vector<uint64_t> surveyed;
+    while (true) {
+      if (std::exchange(surveyed, fences_in(owner_.record())) != fences_in(owner_.record())) {
+        survey();
+      }
+      pb::RestoreRecord record = owner_.record();
+      record.MergeFrom(listed_by_groups_);
+      RestorePlan plan = backup::plan_restore(record, wish_, facts_, std::random_device()());
+      if (plan.is_refusal()) {
+        if (!request_.dry_run && serialize(plan.record) != serialize(record))
+          owner_.try_claim(plan);
+        owner_.read_record();
+        if (fences_in(owner_.record()) == surveyed) throw refusal_of(plan, first_key_);
+        continue;
+      }
+      const std::pair to_check(plan.verdict, is_resumed(plan) ? plan.job.next_number() : 0);
+      if (std::exchange(checked, to_check) != to_check) {
+        check(plan);
+        // That may have taken long.
+        owner_.read_record();
+        surveyed.clear();
+      } else if (request_.dry_run || owner_.try_claim(plan)) {
+        return plan;
+      }
+    }
+  }
+
+  void survey() {
+    // A feeder of feature level 6 may have left its fence in any group.
+    const bool asks_all =
+        is_for_standby(request_) || backup::exclusive_job_in(owner_.record()) != nullptr;
+    const pb::DateSet answer = ask_for_dates(client_, asks_all ? KeyRange{} : keys_of(wish_.job));
+    facts_ = owner_.facts_in(answer);
+    facts_.is_empty = !request_.replace && !holds_any_key();
+    if (owner_.level() < kRestoreJobs && !asks_all) note_listed(answer.unfinished());
+  }
+
+  bool holds_any_key() {
+    first_key_.clear();
+    for_each_row(client_, {.from = wish_.job.low(), .to = wish_.job.high(), .limit = 1},
+                 [&](const Row& row) { first_key_ = row.key; });
+    return !first_key_.empty();
+  }
+
+  // Takes those that are of this backup for open jobs (group/unfinished_restores.h).
+  void note_listed(const pb::Restores& unfinished) {
+    listed_by_groups_.Clear();
+    std::optional<BackupFolder> folder;
+    if (wish_.is_folder) folder.emplace(request_.path);
+    for (const pb::Restore& restore : unfinished.restores()) {
+      const uint64_t number = restore.backup() - wish_.job.series();
+      if (folder ? !folder->has(number) : number != wish_.job.next_number()) continue;
+      KeyRanges keys = intersection_of({{restore.low(), restore.high()}}, {keys_of(wish_.job)});
+      for (const pb::RestoreJob& job : listed_by_groups_.jobs()) {
+        keys = difference_of(keys, {keys_of(job)});
+      }
+      for (const KeyRange& range : keys) {
+        pb::RestoreJob& job = *listed_by_groups_.add_jobs();
+        job.set_phase(pb::RestoreJob::RESTORING);
+        job.set_series(wish_.job.series());
+        job.set_next_number(number);
+        job.set_time_ms(folder ? folder->time_of(number) : wish_.job.time_ms());
+        job.set_low(range.low);
+        job.set_high(range.high);
+      }
+    }
+  }
+
+  // Whether it has a whole instant to store, and whether an earlier run has chosen that.
+  static bool loads_instant(const RestorePlan& plan) {
+    return plan.verdict != Verdict::kEnd && plan.job.number() == 0;
+  }
+  static bool is_resumed(const RestorePlan& plan) {
+    return loads_instant(plan) && plan.verdict != Verdict::kBegin;
+  }
+
+  // Throws a Failure at whatever would keep the plan from being carried out.
+  void check(const RestorePlan& plan) {
+    if (wish_.is_folder) {
+      const BackupFolder folder(request_.path);
+      if (plan.verdict == Verdict::kBegin) {
+        backup_ = folder.check(choose_instant(folder));
+        describe_backup();
+      } else if (is_resumed(plan)) {
+        const uint64_t number = plan.job.next_number();
+        if (!folder.has(number) || folder.time_of(number) != plan.job.time_ms()) {
+          throw bad_input(
+              "{} lacks the instant {}, whose restore is unfinished; use a copy that has it, or "
+              "begin again with --replace{}.",
+              request_.path, format_time(plan.job.time_ms()),
+              request_.follow ? " --new-standby" : "");
+        }
+        backup_ = folder.check(number);
+      }
+      if (plan.verdict == Verdict::kTakeOver) {
+        takeover_ms_ = request_.at_ms ? plan.job.time_ms() : check_takeover(plan.job, folder);
+      }
+    }
+    if (plan.verdict == Verdict::kResume && !request_.only_absent) {
+      require_only_saved_rows(client_, keys_of(plan.job), *backup_);
+    }
+  }
+
+  // A refill is for rows that a rescue has lost, and no instant since has those.
+  uint64_t choose_instant(const BackupFolder& folder) const {
+    const uint64_t before =
+        request_.only_absent && !request_.at_ms ? folder.last_before_rollback() : 0;
+    if (before == 0) return folder.latest(request_.at_ms);
+    throw bad_input(
+        "The cluster that {} is of was rescued or went back, so its latest instant lacks what was "
+        "lost; give --at {} for the last one before that, or --at {} for the latest.",
+        request_.path, format_time(folder.time_of(before)),
+        format_time(folder.time_of(folder.latest())));
+  }
+
+  void print_instant(const RestorePlan& plan) const {
+    if (wish_.is_folder || request_.at_ms) {
+      print(fmt::format("The instant is {}.\n", format_time(plan.job.time_ms())));
+    }
+  }
+
+  void print_plan(const RestorePlan& plan) {
+    if (loads_instant(plan)) {
+      print_instant(plan);
+      print_dry_run(client_, plan.job, *backup_);
+    } else if (plan.verdict == Verdict::kTakeOver) {
+      print(fmt::format(
+          "Nothing was changed. A restore would bring this standby from {} to {}, and take over.\n",
+          format_time(plan.job.time_ms()), format_time(takeover_ms_)));
+    } else {
+      print("Nothing was changed. An earlier run has restored every row.\n");
+    }
+  }
+
+  void carry_out(const RestorePlan& plan) {
+    std::string said;
+    if (plan.verdict == Verdict::kEnd) {
+      print_instant(plan);
+      said = "An earlier run had restored every row, and the restore has now ended.\n";
+    } else if (loads_instant(plan)) {
+      said = load_first_instant(plan);
+    } else {
+      owner_.raise({});
+    }
+    const pb::RestoreJob::Phase phase = plan.job.phase();
+    if (phase == pb::RestoreJob::RESTORING || phase == pb::RestoreJob::ENDING) {
+      owner_.end();
+    } else if (loads_instant(plan)) {
+      pb::RestoreJob standby = owner_.job();
+      standby.set_number(standby.next_number());
+      owner_.update(standby);
+    }
+    print(said);
+    if (request_.new_standby) print("It is a standby now; keep it up to date with --follow.\n");
+    if (request_.follow) feed_standby(owner_, request_.path);
+    if (phase != pb::RestoreJob::TAKING_OVER) return;
+    take_over(owner_, BackupFolder(request_.path), /*catches_up=*/!request_.at_ms);
+    if (keys_of(plan.job) != keys_of(wish_.job)) {
+      print(fmt::format("It was fed only the keys {}.\n", admin::in_words(keys_of(plan.job))));
+    }
+  }
+
+  std::string load_first_instant(const RestorePlan& plan) {
+    owner_.raise(backup_->instant().used_dates());
+    if (plan.needs_empty_range && holds_any_key()) {
+      has_given_up_ = true;
+      owner_.give_up();
+      throw holds_key(first_key_);
+    }
+    print_instant(plan);
+    return load_instant(owner_, *backup_, is_resumed(plan) ? owner_.stored_keys() : KeyRanges{});
+  }
+
+  const RestoreRequest& request_;
+  JobOwner owner_;
+  Client& client_;
+  RestoreWish wish_;
+  // For a folder, it is null until a plan needs a whole instant.
+  std::unique_ptr<CheckedBackup> backup_;
+  backup::RestoreFacts facts_;
+  std::string first_key_;
+  pb::RestoreRecord listed_by_groups_;
+  uint64_t takeover_ms_ = 0;
+  bool has_given_up_ = false;
+};
 
 void wait_for_an_instant(const std::string& folder) {
   ProgressLine progress(/*log_period=*/1min);
@@ -247,37 +373,6 @@ void wait_for_an_instant(const std::string& folder) {
     progress.show("Waiting for the folder's first instant");
     std::this_thread::sleep_for(200ms);
   }
-}
-
-void restore_folder(Client& client, const RestoreRequest& request) {
-  if (request.follow) wait_for_an_instant(request.path);
-  const BackupFolder folder(request.path);
-  std::optional<pb::Standby> standby = find_standby(client, /*must_know=*/is_for_standby(request));
-  const bool is_fed_from_it = standby && standby->series() == folder.header().series();
-  if (is_for_standby(request)) require_another_cluster(client, folder.header());
-  if (request.follow) catch_stop_requests();
-  if (is_fed_from_it &&
-      (request.follow || (!request.replace && !request.only_absent && !request.at_ms))) {
-    return carry_on(client, request, standby.value_or(pb::Standby()));
-  }
-  if (request.follow && standby) {
-    throw bad_input(
-        "The cluster is a standby of another folder; to discard what it holds, restore this one "
-        "once with --replace --new-standby.");
-  }
-  if (request.follow) require_no_takeover(client);
-  auto backup = folder.check(choose_instant(client, request, folder));
-  const KeyRange range = backup->clip(request.range());
-  const bool is_over_standby = standby && range.overlaps({standby->low(), standby->high()});
-  if (is_over_standby ? !request.replace : standby && request.new_standby) {
-    throw bad_input(
-        "The cluster is a standby; take over first, by a restore of its folder with no flag, or "
-        "give --replace for its keys.");
-  }
-  const pb::Standby begun = restore_checked(client, request, *backup);
-  backup.reset();
-  if (request.follow) feed_standby(client, request, begun);
-  if (request.new_standby) print("It is a standby now; keep it up to date with --follow.\n");
 }
 
 }  // namespace
@@ -291,7 +386,8 @@ void check_backup(const RestoreRequest& request) {
     backup = check_file(request);
   }
   uint64_t rows = 0;
-  for (auto reading = backup->read(backup->clip(request.range())); auto row = reading.next();) {
+  for (auto reading = backup->read(clip(backup->header(), request.range()));
+       auto row = reading.next();) {
     if (row->expiry != backup::kErased) rows++;
   }
   const uint64_t time_ms = backup->instant().time_ms();
@@ -311,8 +407,20 @@ void restore(Client& client, const RestoreRequest& request) {
       throw Failure(ping.outcome, ping.message);
     }
   }
-  if (is_folder(request)) return restore_folder(client, request);
-  restore_checked(client, request, *check_file(request));
+  if (!is_folder(request)) {
+    // The record is read at once, so that a restore which begins during the check is noticed.
+    auto owner = std::async(std::launch::async, [&] { return JobOwner(client); });
+    std::unique_ptr<CheckedBackup> file = check_file(request);
+    return Restore(request, owner.get(), std::move(file)).run();
+  }
+  if (request.follow) {
+    wait_for_an_instant(request.path);
+    catch_stop_requests();
+  }
+  // A feeder begins anew when its cluster has been upgraded.
+  do {
+    Restore(request, JobOwner(client), nullptr).run();
+  } while (request.follow && !is_stop_requested);
 }
 
 }  // namespace roamtree::cli

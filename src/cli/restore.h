@@ -1,14 +1,9 @@
 // The restore command (docs/backups.md). It works in four steps:
 //
-//  1. It reads the whole file, or all those of an instant in a folder, and stops if any is unsound.
-//  2. It scans the range. It stops at any row that an unfinished restore of this backup did not
-//     leave, unless it is told to replace the range.
-//  3. It tells every branch that it has begun, and bars the backup's request IDs there.
-//  4. It stores the rows, and tells every branch that it has finished.
-//
-// Without `replace` a row is stored only if its key is absent at that instant, so a write that is
-// made after step 2 is never overwritten. With `replace`, step 4 first erases the keys that no row
-// of the backup will overwrite.
+//  1. It asks the cluster which restores are under way, and plans (backup/restore_jobs.h).
+//  2. It reads all the files that the plan needs, and stops if any is unsound.
+//  3. It claims its job, fences the range, and bars the backup's request IDs there (job_owner.h).
+//  4. It stores the rows (instant_loader.h), and ends the job.
 //
 // A cluster that is a standby of the folder is given only what has changed (standby.h).
 #pragma once

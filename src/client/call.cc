@@ -218,11 +218,13 @@ class BulkWriteCall : public ResultCall {
 // that key's branch, and replies with the key at which to go on.
 class LoadCall final : public BulkWriteCall {
  public:
-  LoadCall(std::vector<Row> rows, size_t chunk_bytes, bool if_absent, Client::Callback done)
+  LoadCall(std::vector<Row> rows, size_t chunk_bytes, bool if_absent,
+           std::optional<std::string> next_key, Client::Callback done)
       : BulkWriteCall(std::move(done)),
         rows_(std::move(rows)),
         chunk_bytes_(chunk_bytes),
-        if_absent_(if_absent) {
+        if_absent_(if_absent),
+        next_key_(std::move(next_key)) {
     sort_for_load(rows_);
   }
 
@@ -261,7 +263,9 @@ class LoadCall final : public BulkWriteCall {
     pb::Write& write = begin_write(pb::Write::LOAD, rows_[stored_].key, continuation);
     write.set_if_absent(if_absent_);
     tree::RowWriter writer(*write.mutable_value());
-    for (size_t row = stored_, end = chunk_end(); row < end; row++) {
+    const size_t end = chunk_end();
+    if (next_key_) write.set_next_key(end < rows_.size() ? rows_[end].key : *next_key_);
+    for (size_t row = stored_; row < end; row++) {
       writer.add({rows_[row].key, rows_[row].value, expiry_ms(rows_[row].expires_at)});
     }
   }
@@ -295,6 +299,7 @@ class LoadCall final : public BulkWriteCall {
   std::vector<Row> rows_;
   const size_t chunk_bytes_;
   const bool if_absent_;
+  const std::optional<std::string> next_key_;
   size_t stored_ = 0;
   uint64_t kept_keys_ = 0;
 };
@@ -305,8 +310,8 @@ class BarDatesCall final : public BulkWriteCall {
       : BulkWriteCall(std::move(done)), dates_(std::move(dates)) {
     pb::DateSet parsed;
     parsed.ParseFromString(dates_);
-    // Its end is told to every branch, since keys may have left its range's groups meanwhile.
-    if (parsed.restore().finished()) return;
+    // The list of unfinished restores does not move with keys, so every branch is told of an end.
+    if (parsed.restore().finished() && parsed.restore().job() == 0) return;
     cursor_ = std::max(cursor_, parsed.restore().low().substr(0, kMaxKeyBytes));
     high_ = parsed.restore().high();
   }
@@ -346,7 +351,11 @@ class UsedDatesCall final : public ResultCall {
   }
 
   Next take(pb::Reply& reply) override {
+    const uint64_t released = dates_.restore_fences().released();
     dates_.MergeFrom(reply.used_dates());
+    if (released > dates_.restore_fences().released()) {
+      dates_.mutable_restore_fences()->set_released(released);
+    }
     cursor_ = reply.value();
     if (!cursor_.empty() && is_below(cursor_, high_)) return Next::kRequest;
     result_.value = serialize(dates_);
@@ -469,8 +478,9 @@ void sort_for_load(std::vector<Row>& rows) {
 }
 
 std::unique_ptr<Call> load_call(std::vector<Row> rows, size_t chunk_bytes, bool if_absent,
-                                Client::Callback done) {
-  return std::make_unique<LoadCall>(std::move(rows), chunk_bytes, if_absent, std::move(done));
+                                Client::Callback done, std::optional<std::string> next_key) {
+  return std::make_unique<LoadCall>(std::move(rows), chunk_bytes, if_absent, std::move(next_key),
+                                    std::move(done));
 }
 
 std::unique_ptr<Call> explain_call(std::string key, const net::Transport& transport,

@@ -86,7 +86,7 @@ std::unique_ptr<Call> scan_call(ScanOptions options, Client::Callback done);
 // has been done.
 void sort_for_load(std::vector<Row>& rows);
 std::unique_ptr<Call> load_call(std::vector<Row> rows, size_t chunk_bytes, bool if_absent,
-                                Client::Callback done);
+                                Client::Callback done, std::optional<std::string> next_key = {});
 // The transport supplies the addresses of the servers on the path.
 std::unique_ptr<Call> explain_call(std::string key, const net::Transport& transport,
                                    std::function<void(Explanation)> done);

@@ -174,12 +174,13 @@ ClientCounters Client::counters() const {
   return runner != nullptr ? runner->counters() : ClientCounters{};
 }
 
-Result RequestDates::find_used(Client& client) {
-  return client.impl_->await(&Engine::find_used_dates, KeyRange());
+Result RequestDates::find_used(Client& client, const KeyRange& keys) {
+  return client.impl_->await(&Engine::find_used_dates, keys);
 }
 
-void RequestDates::load_absent(Client& client, std::vector<Row> rows, Client::Callback done) {
-  client.impl_->post(std::move(done), &Engine::load_absent, std::move(rows));
+void RequestDates::load_absent(Client& client, std::vector<Row> rows,
+                               std::optional<std::string> next_key, Client::Callback done) {
+  client.impl_->post(std::move(done), &Engine::load_absent, std::move(rows), std::move(next_key));
 }
 
 Result RequestDates::on_engine(Client& client, EngineCall call) {

@@ -154,13 +154,16 @@ class Engine final : public Process, private walk::Caller {
   void inspect(std::string from, ReadOptions options,
                std::function<void(Result, pb::Inspection)> done);
   // For backups (request_dates.h).
-  void load_absent(std::vector<Row> rows, Callback done);
+  void load_absent(std::vector<Row> rows, std::optional<std::string> next_key, Callback done);
   void find_used_dates(KeyRange range, Callback done);
   void bar_dates(std::string dates, Callback done);
   void change_standby(pb::StandbyChange change, Callback done) {
     mark_taker_.change_standby(std::move(change), settings_.options.timeout, std::move(done));
   }
-  // Every later attempt at a write has this fence (cli/standby.h).
+  void change_restores(pb::RestoreChange change, Duration timeout, Callback done) {
+    mark_taker_.change_restores(std::move(change), timeout, std::move(done));
+  }
+  // Every later attempt at a write has this fence (backup/restore_jobs.h).
   void set_fence(uint64_t fence) { fence_ = fence; }
   void take_mark(Duration timeout, MarkTaker::Callback done) {
     mark_taker_.take(timeout, std::move(done));

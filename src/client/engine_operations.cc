@@ -54,8 +54,10 @@ void Engine::load(std::vector<Row> rows, Timeout timeout, Callback done) {
       timeout);
 }
 
-void Engine::load_absent(std::vector<Row> rows, Callback done) {
-  start(load_call(std::move(rows), settings_.load_chunk_bytes, /*if_absent=*/true, std::move(done)),
+void Engine::load_absent(std::vector<Row> rows, std::optional<std::string> next_key,
+                         Callback done) {
+  start(load_call(std::move(rows), settings_.load_chunk_bytes, /*if_absent=*/true, std::move(done),
+                  std::move(next_key)),
         {});
 }
 

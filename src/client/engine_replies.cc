@@ -73,8 +73,14 @@ void Engine::deliver(pb::Reply& reply) {
       return finish(
           *pending, Outcome::kBadInput,
           fence_ != 0
-              ? "Another restore has fed this standby or has taken over."
+              ? "Another restore has taken these keys over."
               : "That request ID was used for a different write to this key; use a new one.");
+    case pb::Reply::STANDBY:
+      pending->write.rule_out(&OpenWrite::Doubt::attempt, pending->attempt_of(reply.call()));
+      return finish(*pending,
+                    pending->write.in_doubt.empty() ? Outcome::kRefused : Outcome::kUnknown,
+                    "This cluster is a standby for those keys; write to the cluster that it "
+                    "follows, or take over first.");
     case pb::Reply::ID_TOO_OLD:
       if (reply.acknowledged() && reply.call() == pending->on_wire() && pending->write.session) {
         pending->write.session->is_shared = true;

@@ -14,6 +14,13 @@ namespace {
 constexpr Duration kRepeatInterval = 200ms;
 constexpr Duration kPollInterval = 50ms;
 
+std::function<void(std::string)> failure_of_change(Client::Callback done, bool changes) {
+  return [done = std::move(done), changes](std::string problem) {
+    done({.outcome = changes ? Outcome::kUnknown : Outcome::kRefused,
+          .message = std::move(problem)});
+  };
+}
+
 }  // namespace
 
 void MarkTaker::take(Duration timeout, Callback done) {
@@ -39,10 +46,21 @@ void MarkTaker::change_standby(pb::StandbyChange change, Duration timeout, Clien
     done({.outcome = Outcome::kDone, .value = found.empty() ? std::nullopt : std::optional(found)});
     return true;
   };
-  call.fail = [done = std::move(done), changes](std::string problem) {
-    done({.outcome = changes ? Outcome::kUnknown : Outcome::kRefused,
-          .message = std::move(problem)});
+  call.fail = failure_of_change(std::move(done), changes);
+}
+
+void MarkTaker::change_restores(pb::RestoreChange change, Duration timeout, Client::Callback done) {
+  Call& call = calls_[random_.nonzero()] = {.deadline = clock_.now() + timeout};
+  const bool changes = serialize(change.from()) != serialize(change.to());
+  if (changes) *call.query.mutable_restore_change() = std::move(change);
+  call.take = [done, changes](const pb::MarkRecord& record, const pb::MarkQuery& query) {
+    if (changes && serialize(record.restores()) == serialize(query.restore_change().from())) {
+      return false;
+    }
+    done({.outcome = Outcome::kDone, .value = serialize(record)});
+    return true;
   };
+  call.fail = failure_of_change(std::move(done), changes);
 }
 
 void MarkTaker::receive(PeerId from, const pb::MarkAnswer& answer) {

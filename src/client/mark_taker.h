@@ -4,7 +4,7 @@
 // A call first learns the number of the last mark that has begun, and then asks until a later one
 // counts. So calls that overlap share a mark, whichever clients make them.
 //
-// That home also keeps the record of a standby (cli/standby.h), which is asked for in the same way.
+// That home also keeps the record of restores (backup/restore_jobs.h), which is asked for alike.
 #pragma once
 
 #include <functional>
@@ -41,6 +41,8 @@ class MarkTaker {
   // Makes the change, unless it is empty or does not apply. The result's value is then the bytes of
   // the cluster's pb::Standby, if it is one.
   void change_standby(pb::StandbyChange change, Duration timeout, Client::Callback done);
+  // Likewise, but the value is the whole pb::MarkRecord. A change needs the level kRestoreJobs.
+  void change_restores(pb::RestoreChange change, Duration timeout, Client::Callback done);
 
   void receive(PeerId from, const pb::MarkAnswer& answer);
   Instant turn();

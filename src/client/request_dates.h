@@ -7,6 +7,7 @@
 
 #include <string>
 
+#include "base/keys.h"
 #include "roamtree/client.h"
 
 namespace roamtree {
@@ -18,12 +19,14 @@ class Engine;
 struct RequestDates {
   // The result's value holds the date of every ID that had been run when the call began. Its
   // intervals are in no order, and may overlap.
-  static Result find_used(Client& client);
+  static Result find_used(Client& client, const KeyRange& keys);
   // After kDone, an ID of one of these dates is too old to run, unless it has a retry record.
   static Result bar(Client& client, std::string dates);
   // The load of a restore, which leaves present keys alone. The result's value is a decimal count
-  // of those that hold other values. It is refused below kCarefulLoads.
-  static void load_absent(Client& client, std::vector<Row> rows, Client::Callback done);
+  // of those that hold other values. It is refused below kCarefulLoads. With `next_key`, which is
+  // as in pb::Write, the groups can note which keys it has stored.
+  static void load_absent(Client& client, std::vector<Row> rows,
+                          std::optional<std::string> next_key, Client::Callback done);
   // Begins any other call of the client's engine, on that one's thread, and waits for its result.
   using EngineCall = std::function<void(client::Engine&, Client::Callback done)>;
   static Result on_engine(Client& client, EngineCall call);

@@ -36,7 +36,7 @@ pb::ReplicaReport describe(replica::Replica& replica) {
     report.set_time_ms(home->time_ms());
     report.set_retention_ms(group.retention_ms());
     report.set_last_instant_ms(group.marks().record().time_ms());
-    report.set_standby_instant_ms(group.marks().record().standby().time_ms());
+    report.set_standby_instant_ms(group::standby_time_ms(group.marks().record()));
   }
   for (const PeerId voter : status.membership.voters) report.add_voters(raw(voter));
   for (const PeerId member : status.membership.demoted) report.add_demoted(raw(member));

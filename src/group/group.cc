@@ -46,7 +46,7 @@ Group::Group(GroupId id, tree::NodeSource& nodes, std::string_view bytes)
   rescue_ = saved.rescue();
   is_closed_ = saved.closed();
   unfinished_restores_ = saved.unfinished_restores();
-  fence_ = saved.fence();
+  fences_.import_from(saved);
   earliest_expiry_ms_ = owned_branches_.earliest_expiry();
 }
 
@@ -67,7 +67,7 @@ std::string Group::save() const {
   if (!intents_.empty()) intents_.export_to(*saved.mutable_intents(), KeyRange{});
   *saved.mutable_directory() = directory_;
   if (rescue_.era() != 0 || rescue_.went_back()) *saved.mutable_rescue() = rescue_;
-  saved.set_fence(fence_);
+  fences_.export_to(saved, KeyRange{});
   if (!unfinished_restores_.restores().empty()) {
     *saved.mutable_unfinished_restores() = unfinished_restores_;
   }
@@ -359,7 +359,7 @@ bool Group::adopt(const pb::Command::Adopt& adoption, tree::Edit& edit) {
   }
   if (!planted(Bug::kDropIntentsInMove)) intents_.import_from(slice.intents());
   time_.import_from(slice);
-  fence_ = std::max(fence_, slice.fence());
+  fences_.import_from(slice);
   if (group::has_holds(slice)) hold_shift_.import_from(slice, time_.now_ms());
   rows_ += row_change;
   *outcome.mutable_route() = routing::make_route(owned->branch.range, {id_, owned->epoch});
@@ -380,6 +380,7 @@ bool Group::end_move(const pb::Command::EndMove& end, tree::Edit& edit) {
   if (!retry_records_.forget(edit, {&range, 1})) return false;
   RT_REACHED("home: a move was finished");
   intents_.forget(range);
+  fences_.forget(range);
   stream_.note_moved_away(range, target, partner.last_sent);
   owned_branches_.forget_sealed(target);
   rows_ -= end.rows();
@@ -440,6 +441,8 @@ bool Group::take_rescue_step(const pb::Rescue& step, tree::Edit& edit) {
   rescue_.set_era(std::max(rescue_.era(), step.era()));
   rescue_.set_frozen(!step.has_settle());
   marks_.end_standby();
+  if (id_ == kTopGroup && level_ >= kRestoreJobs) marks_.drop_restores(Era{step.era()});
+  fences_.forget(KeyRange{});
   if (step.has_settle()) rescue_.set_went_back(false);
   if (!step.has_freeze()) rescue_.set_revived(step.has_revive());
   if (step.has_revive()) time_.drop_anchors();

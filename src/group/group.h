@@ -123,8 +123,7 @@ class Group {
   // logged.
   const pb::Directory& directory() const { return directory_; }
   const pb::Restores& unfinished_restores() const { return unfinished_restores_; }
-  // See cli/standby.h.
-  uint64_t fence() const { return fence_; }
+  const RestoreFences& fences() const { return fences_; }
   const pb::RescueState& rescue() const { return rescue_; }
   // Whether no branch may come or go until a rescue's settlement.
   bool is_frozen() const { return rescue_.frozen() || rescue_.went_back(); }
@@ -182,7 +181,7 @@ class Group {
   pb::Directory directory_;
   pb::RescueState rescue_;
   pb::Restores unfinished_restores_;
-  uint64_t fence_ = 0;
+  RestoreFences fences_;
   bool is_closed_ = false;
   ChangeStream stream_{nodes_, owned_branches_};
   // These are not part of the state.
@@ -198,7 +197,7 @@ class Group {
                          .intents = intents_,
                          .marks = marks_,
                          .unfinished_restores = unfinished_restores_,
-                         .fence = fence_,
+                         .fences = fences_,
                          .stream = stream_,
                          .untouched_slices = untouched_slices_}};
   bool lists_changed_rows_ = false;

@@ -26,6 +26,7 @@ void GroupTime::save(pb::SavedGroup& saved) const {
     entry.set_low(bar.keys.low);
     entry.set_high(bar.keys.high);
     bar.dates.save(*entry.mutable_dates());
+    entry.set_is_restored(bar.is_restored);
   }
 }
 
@@ -36,7 +37,9 @@ void GroupTime::restore(const pb::SavedGroup& saved) {
   notes_dates_ = saved.has_used_dates();
   used_ = DateSet(saved.used_dates(), max_intervals());
   for (const pb::SavedGroup::Bar& entry : saved.bars()) {
-    bars_.push_back({{entry.low(), entry.high()}, DateSet(entry.dates(), max_intervals())});
+    bars_.push_back({{entry.low(), entry.high()},
+                     DateSet(entry.dates(), max_intervals()),
+                     entry.is_restored()});
   }
 }
 
@@ -75,17 +78,22 @@ bool GroupTime::is_too_new(std::string_view key, uint64_t date_ms) const {
 uint64_t GroupTime::date_for_new_id(std::string_view key) const {
   DateSet barred;
   for (const Bar& bar : bars_) {
-    if (bar.keys.contains(key)) barred.add(bar.dates, SIZE_MAX);
+    if (bar.is_restored || bar.keys.contains(key)) barred.add(bar.dates, SIZE_MAX);
   }
   return barred.first_absent_from(now_ms_);
 }
 
-void GroupTime::bar_restored(KeyRange keys, std::string_view dates) {
-  pb::DateSet parsed;
-  if (!parsed.ParseFromArray(dates.data(), static_cast<int>(dates.size()))) return;
-  DateSet restored = DateSet(parsed, max_intervals()).through(now_ms_ + kMostFutureMs);
+void GroupTime::bar_restored(KeyRange keys, const pb::DateSet& dates, bool is_for_all_steps) {
+  DateSet restored = DateSet(dates, max_intervals()).through(now_ms_ + kMostFutureMs);
   used_.add(restored, max_intervals());
-  bar(std::move(keys), std::move(restored));
+  bar(std::move(keys), std::move(restored), is_for_all_steps);
+}
+
+bool GroupTime::is_restored(const KeyRanges& keys, uint64_t date_ms) const {
+  return std::ranges::any_of(bars_, [&](const Bar& bar) {
+    return bar.is_restored && bar.dates.contains(date_ms) &&
+           !intersection_of(keys, {bar.keys}).empty();
+  });
 }
 
 void GroupTime::drop_old_bars() {
@@ -138,7 +146,15 @@ void GroupTime::export_to(pb::Slice& slice) const {
   const KeyRange keys{slice.low(), slice.high()};
   DateSet forgotten = used_.through(horizon_ms());
   for (const Bar& bar : bars_) {
-    if (bar.keys.overlaps(keys)) forgotten.add(bar.dates, max_intervals());
+    if (!bar.keys.overlaps(keys)) continue;
+    if (!bar.is_restored) {
+      forgotten.add(bar.dates, max_intervals());
+      continue;
+    }
+    pb::DateSet& restored = *slice.add_restored_dates();
+    bar.dates.save(restored);
+    restored.mutable_restore()->set_low(bar.keys.low);
+    restored.mutable_restore()->set_high(bar.keys.high);
   }
   used_.save(*slice.mutable_used_dates());
   forgotten.save(*slice.mutable_forgotten_dates());
@@ -157,6 +173,10 @@ void GroupTime::import_from(const pb::Slice& slice) {
   }
   used_.add(used, max_intervals());
   bar({slice.low(), slice.high()}, std::move(forgotten));
+  for (const pb::DateSet& restored : slice.restored_dates()) {
+    bar({restored.restore().low(), restored.restore().high()}, DateSet(restored, max_intervals()),
+        /*is_restored=*/true);
+  }
 }
 
 size_t GroupTime::max_intervals() const {
@@ -165,13 +185,18 @@ size_t GroupTime::max_intervals() const {
 
 // There are at most as many bars as a DateSet has intervals. Beyond that, two neighbouring bars are
 // merged, which bars more than is needed but never less.
-void GroupTime::bar(KeyRange keys, DateSet dates) {
+void GroupTime::bar(KeyRange keys, DateSet dates, bool is_restored) {
   drop_old_bars();
   if (!dates.has_any_after(horizon_ms()) || planted(Bug::kBarNoDates)) return;
   RT_REACHED("time: dates ahead of the horizon were barred");
+  for (Bar& same : bars_) {
+    if (is_restored && same.is_restored && same.keys == keys) {
+      return same.dates.add(dates, max_intervals());
+    }
+  }
   const auto low_of = [](const Bar& bar) -> const std::string& { return bar.keys.low; };
   const auto place = std::ranges::upper_bound(bars_, keys.low, {}, low_of);
-  const auto added = bars_.insert(place, {std::move(keys), std::move(dates)});
+  const auto added = bars_.insert(place, {std::move(keys), std::move(dates), is_restored});
   if (bars_.size() <= max_intervals()) return;
   RT_REACHED("time: two bars became one");
   const auto left = added == bars_.begin() ? added : added - 1;
@@ -180,6 +205,7 @@ void GroupTime::bar(KeyRange keys, DateSet dates) {
     left->keys.high = right.keys.high;
   }
   left->dates.add(right.dates, max_intervals());
+  left->is_restored |= right.is_restored;
   bars_.erase(left + 1);
 }
 

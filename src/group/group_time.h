@@ -62,8 +62,11 @@
 // a barred date counts as too old. A bar is dropped once the new horizon has passed it. Dates that
 // nobody used are not barred, so a group that had jumped a day ahead takes writes again at once.
 //
-// A backup holds no retry records, but it holds the used dates of all groups. Before a restore
-// stores any row, it has every group bar those dates for all its keys, and count them as used.
+// A backup holds no retry records, but it holds the used dates of its keys' groups. Before a
+// restore stores any row, it has those dates barred for its range, and counted as used. A write may
+// begin outside that range and change keys inside. So from the level kRestoreJobs, the date of a
+// caller's ID is noted by every group that has a part in the write, and a restore's bar is checked
+// at every key that the write names. Such a bar keeps its own range when keys move.
 //
 // The invariants:
 //
@@ -82,7 +85,7 @@
 #include <utility>
 #include <vector>
 
-#include "base/keys.h"
+#include "base/key_ranges.h"
 #include "group/date_set.h"
 #include "proto/group.pb.h"
 
@@ -150,7 +153,10 @@ class GroupTime {
   void save_used(pb::DateSet& dates) const { used_.save(dates); }
   // Bars the dates that came with a backup, as the bytes of a pb::DateSet. A client gives them, so
   // those too far ahead for any ID are left out.
-  void bar_restored(KeyRange keys, std::string_view dates);
+  void bar_restored(KeyRange keys, const pb::DateSet& dates, bool is_for_all_steps);
+  bool has_bars() const { return !bars_.empty(); }
+  // Whether a bar that is for all steps has this date, and any of these keys.
+  bool is_restored(const KeyRanges& keys, uint64_t date_ms) const;
   // Drops the bars that the horizon has passed.
   void drop_old_bars();
 
@@ -173,11 +179,12 @@ class GroupTime {
   struct Bar {
     KeyRange keys;
     DateSet dates;
+    bool is_restored = false;
   };
 
   DateSet dates_used_before_noting(const pb::Slice& records, uint64_t now_ms) const;
   size_t max_intervals() const;
-  void bar(KeyRange keys, DateSet dates);
+  void bar(KeyRange keys, DateSet dates, bool is_restored = false);
 
   const pb::Config& config_;
   uint64_t now_ms_ = 0;

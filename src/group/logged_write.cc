@@ -87,6 +87,7 @@ LoggedWrite LoggedWrite::of(std::string_view key, const pb::Write& write, uint64
                    .ttl_ms = write.ttl_ms(),
                    .ttl_from_ms = ttl_from_ms,
                    .fence = write.fence(),
+                   .next_key = write.fence() != 0 ? write.next_key() : std::string_view(),
                    .coordination = write.coordination(),
                    .leaf_version = write.has_leaf() ? &write.leaf() : nullptr};
   if (write.has_if_value()) view.if_value = write.if_value();
@@ -158,6 +159,7 @@ pb::Command to_command(const LoggedWrite& write, uint64_t time_ms) {
   copy.set_ttl_ms(write.ttl_ms);
   copy.set_nonce(write.nonce);
   copy.set_fence(write.fence);
+  if (!write.next_key.empty()) copy.mutable_next_key()->assign(write.next_key);
   copy.set_coordination(std::string(write.coordination));
   if (write.has_caller_id()) {
     copy.set_caller_id(std::string(write.caller_id));

@@ -51,6 +51,7 @@ struct LoggedWrite {
   uint64_t ttl_ms = 0;
   uint64_t ttl_from_ms = 0;
   uint64_t fence = 0;
+  std::string_view next_key;
   std::string_view coordination;
   // Null unless the write is versioned.
   const pb::NodeVersion* leaf_version = nullptr;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/probes.h"
-#include "base/serialize.h"
 
 namespace roamtree::group {
 
@@ -30,17 +29,18 @@ void Marks::apply(const pb::MarkStep& step, const Circumstances& circumstances) 
       if (circumstances.is_settled && circumstances.last_group == state_.last_group()) count(step);
       return;
     case pb::MarkStep::CHANGE_STANDBY:
-      if (applies(step.standby_change())) {
+      if (applies(step.standby_change(), record())) {
         *state_.mutable_record()->mutable_standby() = step.standby_change().to();
+      }
+      return;
+    case pb::MarkStep::CHANGE_RESTORES:
+      if (applies(step.restore_change(), record())) {
+        set_restores(step.restore_change().to(), *state_.mutable_record());
       }
       return;
     default:
       return pass(step.mark(), /*may_cut=*/false);
   }
-}
-
-bool Marks::applies(const pb::StandbyChange& change) const {
-  return serialize(change.from()) == serialize(record().standby());
 }
 
 void Marks::pass(uint64_t mark, bool may_cut) {

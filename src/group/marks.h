@@ -8,6 +8,7 @@
 
 #include <cstdint>
 
+#include "group/restore_record.h"
 #include "proto/group.pb.h"
 
 namespace roamtree::group {
@@ -34,7 +35,7 @@ class Marks {
     uint32_t last_group = 0;
   };
   void apply(const pb::MarkStep& step, const Circumstances& circumstances);
-  bool applies(const pb::StandbyChange& change) const;
+  void drop_restores(Era rescue) { group::drop_restores(rescue, *state_.mutable_record()); }
   void end_standby() {
     if (record().has_standby()) state_.mutable_record()->clear_standby();
   }

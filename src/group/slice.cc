@@ -49,7 +49,7 @@ std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& node
   slice.set_retention_ms(group.retention_ms());
   group.sessions().export_to(*slice.mutable_sessions(), range);
   group.stream().export_to(slice);
-  slice.set_fence(group.fence());
+  group.fences().export_to(slice, range);
   pb::IntentTable intents;
   group.intents().export_to(intents, range);
   if (intents.ByteSizeLong() != 0) *slice.mutable_intents() = std::move(intents);

@@ -35,6 +35,8 @@ class StepRun {
   const pb::StepResults& results() const { return results_; }
   // When their new holds begin.
   uint64_t holds_from_ms() const { return holds_from_ms_; }
+  // As in its decision. Unless this is zero the write is refused, and has no result.
+  uint64_t unbarred_date_ms() const { return decision_.unbarred_date_ms(); }
 
   // Makes a run that changes nothing.
   void clear(NodeId leaf_hint = kNoNode);

@@ -1,4 +1,5 @@
-// The restores that have begun and not finished. A restore refuses a range that holds any key, and
+// The restores that have begun and not finished, for commands that go by the rules from before the
+// level kRestoreJobs. A restore refuses a range that holds any key, and
 // by this list it tells the rows of an interrupted restore from equal rows that users wrote.
 //
 // A restore visits every branch at its start and at its end, so every group that holds keys has the

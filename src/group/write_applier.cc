@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "base/fence.h"
 #include "base/probes.h"
 #include "base/serialize.h"
 #include "base/uuid.h"
@@ -27,6 +26,23 @@ uint64_t last_end_in(std::string_view packed) {
     if (row->expiry != tree::kNoExpiry) last_ms = std::max(last_ms, row->expiry);
   }
   return last_ms;
+}
+
+template <typename Message>
+Message parsed(std::string_view bytes) {
+  Message message;
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) message.Clear();
+  return message;
+}
+
+// The keys that the write names. A load goes no further than its last row in the branch.
+KeyRanges keys_named(const LoggedWrite& write, const KeyRange& branch) {
+  if (write.kind != pb::Write::LOAD) return write.keys_touched();
+  std::string last(write.key);
+  for (tree::RowReader rows(write.value); const std::optional<tree::Row> row = rows.next();) {
+    if (branch.contains(row->key)) last = row->key;
+  }
+  return {{std::string(write.key), successor_of(last)}};
 }
 
 }  // namespace
@@ -79,12 +95,12 @@ bool WriteApplier::apply(const LoggedWrite& write, tree::Edit& edit, ApplyResult
   if (write.kind == pb::Write::LOAD) {
     const uint64_t until_ms = last_end_in(write.value);
     if (until_ms > time_.now_ms()) hold_shift_.note_load(level_ >= kAnchoredTime ? until_ms : 0);
+    if (write.fence != 0 && write.if_absent) {
+      const std::string_view end = lower_high(write.next_key, apply_result.result.value());
+      fences_.note_stored(write.fence, {std::string(write.key), std::string(end)});
+    }
   }
-  if (write.kind == pb::Write::BAR_DATES) {
-    time_.bar_restored({std::string(write.key), owned->branch.range.high}, write.value);
-    if (level_ >= kCarefulLoads) note_restore(write.value, unfinished_restores_);
-    if (level_ >= kMarks) fence_ = std::max(fence_, write.fence);
-  }
+  if (write.kind == pb::Write::BAR_DATES) apply_bar(write, owned->branch.range);
   if (target.changed) {
     const uint64_t earliest_before = owned->branch.summary.earliest_expiry;
     owned->branch = std::move(*target.changed);
@@ -95,6 +111,20 @@ bool WriteApplier::apply(const LoggedWrite& write, tree::Edit& edit, ApplyResult
   rows_ += row_change;
   apply_result.status = status_of(apply_result.result);
   return true;
+}
+
+void WriteApplier::apply_bar(const LoggedWrite& write, const KeyRange& branch) {
+  const auto dates = parsed<pb::DateSet>(write.value);
+  const pb::Restore& restore = dates.restore();
+  if (level_ >= kRestoreJobs && dates.has_restore() && is_below(restore.low(), restore.high())) {
+    time_.bar_restored({restore.low(), restore.high()}, dates, /*is_for_all_steps=*/true);
+  } else {
+    time_.bar_restored({std::string(write.key), branch.high}, dates, /*is_for_all_steps=*/false);
+  }
+  if (level_ >= kCarefulLoads && (restore.job() == 0 || restore.finished())) {
+    note_restore(write.value, unfinished_restores_);
+  }
+  if (level_ >= kMarks) fences_.apply_bar(write.fence, restore, branch);
 }
 
 void WriteApplier::refuse_for_want_of_room(const LoggedWrite& write, ApplyResult& apply_result) {
@@ -113,6 +143,7 @@ bool WriteApplier::write_steps(const LoggedWrite& write, tree::Edit& edit,
   const Verdict verdict = step_run_.decide(write, write.value, time_.now_ms());
   apply_result.held_up = verdict == Verdict::kHeldUp;
   if (verdict == Verdict::kHeldUp || verdict == Verdict::kNodeMissing) return apply_result.held_up;
+  if (is_barred_elsewhere(apply_result)) return true;
   const pb::StepResults& results = step_run_.results();
   apply_result.result.set_done(verdict == Verdict::kPassed);
   serialize(results, *apply_result.result.mutable_value());
@@ -136,6 +167,7 @@ bool WriteApplier::visit(const LoggedWrite& write, tree::Edit& edit, ApplyResult
   if (plan.result.has_claimed()) {
     steps.append(walk::steps_of(write.kind, write.value)).append(plan.inserts);
     plan.verdict = step_run_.decide(write, steps, time_.now_ms());
+    if (is_barred_elsewhere(apply_result)) return true;
     *plan.result.mutable_steps() = step_run_.results();
   }
   apply_result.held_up = plan.verdict == Verdict::kHeldUp;
@@ -180,6 +212,11 @@ bool WriteApplier::conclude(const LoggedWrite& write, tree::Edit& edit, ApplyRes
 // and one that has been resolved is gone.
 bool WriteApplier::write_part(const LoggedWrite& write, tree::Edit& edit,
                               ApplyResult& apply_result) {
+  uint64_t date_ms = 0;
+  if (write.kind == pb::Write::PREPARE) {
+    date_ms = parsed<pb::Prepare>(write.coordination).date_ms();
+    if (is_kept_out(write, date_ms, apply_result)) return true;
+  }
   const Verdict verdict = write.kind == pb::Write::PREPARE
                               ? step_run_.prepare(write, time_.now_ms())
                               : step_run_.resolve(write);
@@ -193,6 +230,7 @@ bool WriteApplier::write_part(const LoggedWrite& write, tree::Edit& edit,
     stream_.relabel(std::max<uint64_t>(step_run_.resolved_label(), 1));
   }
   if (!step_run_.stage(edit, level_)) return false;
+  if (date_ms != 0 && !time_.is_too_new(write.key, date_ms)) time_.note_used(date_ms);
   commit_step_run(edit.row_change());
   apply_result.result.set_done(verdict == Verdict::kPassed);
   serialize(step_run_.part_result(), *apply_result.result.mutable_value());
@@ -211,7 +249,7 @@ bool WriteApplier::would_answer_unrun(const LoggedWrite& write) const {
 }
 
 // Answers a write that must not run: its ID has a record, may have had one, or is from the future.
-// Or it is from a feeder that has been fenced off.
+// Or a restore keeps it out.
 WriteApplier::IdCheck WriteApplier::check_request_id(const LoggedWrite& write,
                                                      ApplyResult& apply_result) const {
   switch (retry_records_.find(nodes_, write, apply_result.result)) {
@@ -240,10 +278,7 @@ WriteApplier::IdCheck WriteApplier::check_request_id(const LoggedWrite& write,
     return IdCheck::kAnswered;
   }
 
-  if (write.fence != 0 &&
-      write.fence <
-          std::max(fence_, least_fence_in(era_of(owned_branches_.find({write.key})->epoch)))) {
-    apply_result.status = pb::Reply::ID_REUSED;
+  if (is_kept_out(write, write.has_caller_id() ? request_date_ms(write) : 0, apply_result)) {
     return IdCheck::kAnswered;
   }
   apply_result.acknowledged = retry_records_.is_acknowledged(write);
@@ -257,6 +292,39 @@ WriteApplier::IdCheck WriteApplier::check_request_id(const LoggedWrite& write,
     return IdCheck::kAnswered;
   }
   return IdCheck::kMayRun;
+}
+
+bool WriteApplier::is_kept_out(const LoggedWrite& write, uint64_t date_ms,
+                               ApplyResult& apply_result) const {
+  if (write.fence == 0 && !fences_.lists_any() && (date_ms == 0 || !time_.has_bars())) return false;
+  const auto refuse = [&](pb::Reply::Status status) {
+    apply_result.status = status;
+    return true;
+  };
+  const OwnedBranch& owned = *owned_branches_.find(Position{write.key});
+  const Era era = era_of(owned.epoch);
+  if (write.kind == pb::Write::BAR_DATES) {
+    const auto dates = parsed<pb::DateSet>(write.value);
+    if (write.fence == 0 ||
+        fences_.admits_bar(write.fence, dates.restore(), owned.branch.range, era)) {
+      return false;
+    }
+    return refuse(pb::Reply::ID_REUSED);
+  }
+  const KeyRanges keys = keys_named(write, owned.branch.range);
+  if (write.fence == 0 && fences_.excludes(keys)) return refuse(pb::Reply::STANDBY);
+  if (write.fence != 0 && !fences_.admits_write(write.fence, keys, era)) {
+    return refuse(pb::Reply::ID_REUSED);
+  }
+  if (date_ms != 0 && time_.is_restored(keys, date_ms)) return refuse(pb::Reply::ID_TOO_OLD);
+  return false;
+}
+
+bool WriteApplier::is_barred_elsewhere(ApplyResult& apply_result) const {
+  apply_result.unbarred_date_ms = step_run_.unbarred_date_ms();
+  if (apply_result.unbarred_date_ms == 0) return false;
+  apply_result.status = pb::Reply::ID_TOO_OLD;
+  return true;
 }
 
 void WriteApplier::prefetch(const LoggedWrite& write) const {

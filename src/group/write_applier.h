@@ -1,7 +1,8 @@
 // What a committed write of any kind does to its group. On every replica, `apply`:
 //
 //  1. checks that the group still owns the key, and has not sealed it for a move;
-//  2. answers a retry from its record, and refuses an ID that must not run (retry_records.h);
+//  2. answers a retry from its record, and refuses an ID that must not run (retry_records.h), or
+//     a write that a restore keeps out (restore_fences.h);
 //  3. tests the write's condition and changes its rows (perform.h, step_run.h, visit.h);
 //  4. records the result, for retries.
 //
@@ -15,6 +16,7 @@
 #include "group/group_time.h"
 #include "group/hold_shift.h"
 #include "group/logged_write.h"
+#include "group/restore_fences.h"
 #include "group/retry_records.h"
 #include "group/step_run.h"
 #include "group/untouched_slices.h"
@@ -36,6 +38,8 @@ struct ApplyResult {
   bool acknowledged = false;
   // With OVERLOADED: other sessions have taken the room, and not this one's own records.
   bool no_room_for_session = false;
+  // With ID_TOO_OLD: a date that another group, which has barred the write's, would take.
+  uint64_t unbarred_date_ms = 0;
 
   void clear() {
     owned = true;
@@ -44,6 +48,7 @@ struct ApplyResult {
     result.Clear();
     acknowledged = false;
     no_room_for_session = false;
+    unbarred_date_ms = 0;
   }
 };
 
@@ -62,7 +67,7 @@ class WriteApplier {
     Intents& intents;
     const Marks& marks;
     pb::Restores& unfinished_restores;
-    uint64_t& fence;
+    RestoreFences& fences;
     ChangeStream& stream;
     UntouchedSlices& untouched_slices;
   };
@@ -79,7 +84,7 @@ class WriteApplier {
         intents_(parts.intents),
         marks_(parts.marks),
         unfinished_restores_(parts.unfinished_restores),
-        fence_(parts.fence),
+        fences_(parts.fences),
         stream_(parts.stream),
         untouched_slices_(parts.untouched_slices) {}
 
@@ -103,6 +108,11 @@ class WriteApplier {
   const tree::Node* leaf_for(const LoggedWrite& write, const tree::Branch& branch) const;
   enum class IdCheck { kMayRun, kAnswered, kNodeMissing };
   IdCheck check_request_id(const LoggedWrite& write, ApplyResult& apply_result) const;
+  // Refuses a write that a restore keeps out. `date_ms` is that of its caller's ID, or zero.
+  bool is_kept_out(const LoggedWrite& write, uint64_t date_ms, ApplyResult& apply_result) const;
+  // The same for one that `step_run_` has just decided, and that another group keeps out.
+  bool is_barred_elsewhere(ApplyResult& apply_result) const;
+  void apply_bar(const LoggedWrite& write, const KeyRange& branch);
 
   tree::NodeSource& nodes_;
   const FeatureLevel& level_;
@@ -115,7 +125,7 @@ class WriteApplier {
   Intents& intents_;
   const Marks& marks_;
   pb::Restores& unfinished_restores_;
-  uint64_t& fence_;
+  RestoreFences& fences_;
   ChangeStream& stream_;
   UntouchedSlices& untouched_slices_;
 

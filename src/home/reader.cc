@@ -84,7 +84,9 @@ bool Reader::tell_used_dates(pb::Continuation& continuation, const group::OwnedB
   if (!time.notes_dates()) return false;
   pb::Reply& reply = responder_.answer(leadership_, continuation, owned);
   time.save_used(*reply.mutable_used_dates());
-  if (const uint64_t fence = leadership_.group().fence(); fence != 0) {
+  const group::RestoreFences& fences = leadership_.group().fences();
+  *reply.mutable_used_dates()->mutable_restore_fences() = fences.within(owned.branch.range);
+  if (const uint64_t fence = fences.feeders_fence(); fence != 0) {
     reply.mutable_used_dates()->add_fences(fence);
   }
   if (const pb::Restores& list = leadership_.group().unfinished_restores();

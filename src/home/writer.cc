@@ -291,7 +291,8 @@ void Writer::answer(const pb::Continuation& continuation, group::ApplyResult& ap
   reply.set_no_room_for_session(apply_result.no_room_for_session);
   if (apply_result.status == pb::Reply::ID_TOO_OLD ||
       apply_result.status == pb::Reply::ID_FROM_FUTURE) {
-    reply.set_time_ms(leadership_.group().time().date_for_new_id(continuation.key()));
+    reply.set_time_ms(std::max(leadership_.group().time().date_for_new_id(continuation.key()),
+                               apply_result.unbarred_date_ms));
   }
   reply.set_ended_rows(apply_result.result.ended_rows());
   reply.set_kept_keys(apply_result.result.kept_keys());

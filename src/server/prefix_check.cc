@@ -156,7 +156,9 @@ Forbidden find_forbidden_with_prefixes(const pb::ControlMessage& message) {
     case pb::ControlMessage::kRouteQuery:
       return std::nullopt;
     case pb::ControlMessage::kMarkQuery:
-      return message.mark_query().has_standby_change() ? kChangeAll : Forbidden();
+      return message.mark_query().has_standby_change() || message.mark_query().has_restore_change()
+                 ? kChangeAll
+                 : Forbidden();
     default:
       return kUnnamed;
   }

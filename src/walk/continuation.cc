@@ -70,6 +70,7 @@ bool is_well_formed_write(std::string_view key, const pb::Write& write) {
   if (!is_key(key) || write.value().size() > kMaxArgumentBytes) return false;
   if (write.ttl_ms() > static_cast<uint64_t>(kMaxTtl.count())) return false;
   if (!write.has_session_id() && write.caller_id().size() != sizeof(RequestId)) return false;
+  if (write.next_key().size() > kMaxKeyBytes) return false;
   if (!write.coordination().empty() && !is_well_formed_coordination(write)) return false;
   switch (write.kind()) {
     case pb::Write::PUT:

@@ -8,6 +8,7 @@
 // member of Continuation.operation.
 #pragma once
 
+#include <algorithm>
 #include <string_view>
 
 #include "base/features.h"
@@ -88,19 +89,23 @@ constexpr Traits traits_of(pb::Write::Kind kind) {
   return {.changes_state = true, .level = FeatureLevel{UINT32_MAX}};
 }
 
-// Whether it is a load that leaves present keys alone, or a bar that names its restore.
-inline bool is_part_of_restore(const pb::Write& write) {
-  if (write.kind() != pb::Write::BAR_DATES)
-    return write.kind() == pb::Write::LOAD && write.if_absent();
+// The level that a load or a bar needs for what only a restore asks of it.
+inline FeatureLevel level_for_restore(const pb::Write& write) {
+  if (!write.next_key().empty()) return kRestoreJobs;
+  if (write.kind() != pb::Write::BAR_DATES) {
+    return write.kind() == pb::Write::LOAD && write.if_absent() ? kCarefulLoads
+                                                                : kFirstFeatureLevel;
+  }
   pb::DateSet dates;
-  return dates.ParseFromString(write.value()) && dates.has_restore();
+  if (!dates.ParseFromString(write.value()) || !dates.has_restore()) return kFirstFeatureLevel;
+  return dates.restore().job() != 0 ? kRestoreJobs : kCarefulLoads;
 }
 
 inline Traits traits_of(const pb::Continuation& continuation) {
   switch (continuation.operation_case()) {
     case pb::Continuation::kWrite: {
       Traits traits = traits_of(continuation.write().kind());
-      if (is_part_of_restore(continuation.write())) traits.level = kCarefulLoads;
+      traits.level = std::max(traits.level, level_for_restore(continuation.write()));
       return traits;
     }
     case pb::Continuation::kScan:

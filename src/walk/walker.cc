@@ -374,7 +374,10 @@ void Walker::receive(pb::Reply& reply) {
   if (fetch->handler) {
     // A home that a rescue has given up is not believed.
     if (Era{reply.era()} < transport_.era()) reply.set_status(pb::Reply::UNAVAILABLE);
-    if (reply.status() <= pb::Reply::NO) return hand_over(*fetch, reply);
+    if (reply.status() <= pb::Reply::NO || reply.status() == pb::Reply::ID_TOO_OLD ||
+        reply.status() == pb::Reply::STANDBY) {
+      return hand_over(*fetch, reply);
+    }
   } else if (reply.status() == pb::Reply::DONE) {
     if (fetch->check != 0) {
       checks_.settle(fetch->check, reply, clock_.now());

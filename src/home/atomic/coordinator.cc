@@ -93,6 +93,10 @@ void Coordinator::prepare(Attempt& attempt, const Part& part) {
   pb::Prepare coordination;
   *coordination.mutable_attempt() = attempt.name;
   coordination.set_has_other_intents(attempt.sent > 1);
+  if (attempt.write.write().has_caller_id() && leadership_.group().level() >= kRestoreJobs) {
+    coordination.set_date_ms(
+        group::request_date_ms(group::LoggedWrite::of(attempt.write.key(), attempt.write.write())));
+  }
   for (auto& [group, smaller] : by_group) {
     pb::Continuation request =
         requests_.make_write(pb::Write::PREPARE, smaller.steps, serialize(coordination));
@@ -126,7 +130,14 @@ void Coordinator::take_answer(uint64_t id, const Part& part, const pb::Reply& re
   Attempt& attempt = found->second;
   attempt.met_congestion |= reply.congested();
   if (has_result && result.must_give_way()) return give_way(attempt);
-  if (!has_intent && !(has_result && result.results().has_failure())) {
+  if (reply.status() == pb::Reply::STANDBY) return refuse(attempt, pb::Reply::STANDBY);
+  const bool is_barred = reply.status() == pb::Reply::ID_TOO_OLD;
+  if (is_barred) {
+    // The decision is logged all the same, since a retry record wins over a bar.
+    attempt.decision.set_unbarred_date_ms(std::max<uint64_t>(reply.time_ms(), 1));
+    result.mutable_results()->mutable_failure();
+  }
+  if (!has_intent && !is_barred && !(has_result && result.results().has_failure())) {
     RT_REACHED("atomic: a part was refused or unanswered");
     const bool is_overloaded = reply.status() == pb::Reply::OVERLOADED;
     return refuse(attempt, is_overloaded ? pb::Reply::OVERLOADED : pb::Reply::UNAVAILABLE);

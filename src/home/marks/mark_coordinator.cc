@@ -25,6 +25,8 @@ constexpr int kPatiencesPerStage = 5;
 constexpr Duration kRepeatInterval = 100ms;
 // It has four keys.
 constexpr size_t kMostStandbyChangeBytes = 5 * kMaxKeyBytes;
+// Enough for as many jobs as backup/restore_jobs.cc allows.
+constexpr size_t kMostRestoreChangeBytes = 100 * kMostStandbyChangeBytes;
 // Any more are dropped, and their clients ask again.
 const Bound kMostQueries{"queries about marks", 4096, /*least=*/1};
 
@@ -42,18 +44,28 @@ void MarkCoordinator::receive(PeerId client, const pb::MarkQuery& query) {
   queries_.push_back({client, query.nonce(), leadership_.take_read_ticket()});
   const uint64_t latest = mark_ ? mark_->number : record().last_counted();
   is_wanted_ |= query.has_wanted_after() && query.wanted_after() >= latest;
-  if (query.has_standby_change()) change_standby(query.standby_change());
+  if (query.has_standby_change() || query.has_restore_change()) change_restores(query);
 }
 
-void MarkCoordinator::change_standby(const pb::StandbyChange& change) {
-  if (!leadership_.has_applied(standby_changed_at_) ||
-      !leadership_.group().marks().applies(change) ||
-      change.ByteSizeLong() > kMostStandbyChangeBytes) {
-    return;
-  }
+void MarkCoordinator::change_restores(const pb::MarkQuery& query) {
+  if (!leadership_.has_applied(standby_changed_at_)) return;
   pb::Command command;
-  command.mutable_mark()->set_kind(pb::MarkStep::CHANGE_STANDBY);
-  *command.mutable_mark()->mutable_standby_change() = change;
+  if (query.has_standby_change()) {
+    const pb::StandbyChange& change = query.standby_change();
+    if (!group::applies(change, record()) || change.ByteSizeLong() > kMostStandbyChangeBytes)
+      return;
+    command.mutable_mark()->set_kind(pb::MarkStep::CHANGE_STANDBY);
+    *command.mutable_mark()->mutable_standby_change() = change;
+  } else {
+    // The end of a rescue would drop the job, and leave its fences in the groups that had settled.
+    const pb::RestoreChange& change = query.restore_change();
+    if (leadership_.group().level() < kRestoreJobs || leadership_.group().rescue().frozen() ||
+        !group::applies(change, record()) || change.ByteSizeLong() > kMostRestoreChangeBytes) {
+      return;
+    }
+    command.mutable_mark()->set_kind(pb::MarkStep::CHANGE_RESTORES);
+    *command.mutable_mark()->mutable_restore_change() = change;
+  }
   standby_changed_at_ = leadership_.propose(command).value_or(standby_changed_at_);
 }
 
@@ -106,6 +118,10 @@ void MarkCoordinator::answer_queries() {
         *transport_.to(queries_.front().client).add_control()->mutable_mark_answer();
     answer.set_nonce(queries_.front().nonce);
     *answer.mutable_record() = record();
+    if (leadership_.group().level() >= kRestoreJobs) {
+      *answer.mutable_record()->mutable_restores() = group::restores_in(record());
+      answer.mutable_record()->set_answered_ms(leadership_.time_ms());
+    }
     for (const GroupId group : laggards_) answer.add_lagging_groups(raw(group));
   }
 }

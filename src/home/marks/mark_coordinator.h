@@ -77,7 +77,7 @@ class MarkCoordinator {
   const pb::MarkRecord& record() const { return leadership_.group().marks().record(); }
   pb::MarkMessage::Answer::Verdict verdict_on(uint64_t mark) const;
   void hear(Mark& mark, GroupId group, const pb::MarkStanding& standing);
-  void change_standby(const pb::StandbyChange& change);
+  void change_restores(const pb::MarkQuery& query);
   void answer_queries();
   void begin(Instant now);
   // Returns false if the mark must wait, or is over.

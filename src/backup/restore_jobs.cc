@@ -1,0 +1,252 @@
+#include "backup/restore_jobs.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/fence.h"
+
+namespace roamtree::backup {
+namespace {
+
+using Job = pb::RestoreJob;
+using Mode = RestoreWish::Mode;
+using Purpose = RestoreWish::Purpose;
+using Verdict = RestorePlan::Verdict;
+
+// The first allows for one backup that is restored in many parts at once.
+constexpr int kMostOpenJobs = 64;
+constexpr int kMostEndedJobs = 32;
+
+struct Judgement {
+  Verdict verdict;
+  const Job* job = nullptr;
+};
+
+const Job* find_in(const auto& jobs, const auto& matches) {
+  const auto found = std::find_if(jobs.begin(), jobs.end(), matches);
+  return found == jobs.end() ? nullptr : &*found;
+}
+
+bool overlap(const Job& one, const Job& other) { return keys_of(one).overlaps(keys_of(other)); }
+
+// What is left of a job that loses some keys belongs to no process.
+void take_keys(const KeyRange& keys, pb::RestoreRecord& record) {
+  google::protobuf::RepeatedPtrField<Job> jobs;
+  jobs.Swap(record.mutable_jobs());
+  for (const Job& job : jobs) {
+    for (const KeyRange& left : difference_of({keys_of(job)}, {keys})) {
+      Job& part = *record.add_jobs() = job;
+      part.set_low(left.low);
+      part.set_high(left.high);
+      if (left != keys_of(job)) part.clear_fence();
+    }
+  }
+}
+
+Judgement judge_feeder(const pb::RestoreRecord& record, const Job& wanted,
+                       const RestoreFacts& facts) {
+  if (const Job* standby = exclusive_job_in(record)) {
+    if (standby->phase() != Job::FOLLOWING) return {Verdict::kMayBeLive};
+    if (standby->series() != wanted.series()) return {Verdict::kStandbyOfOtherFolder, standby};
+    if (keys_of(*standby) != keys_of(wanted)) return {Verdict::kStandbyOfOtherKeys, standby};
+    return {Verdict::kFeed, standby};
+  }
+  const auto may_be_takeover = [&](const Job& job) {
+    return job.is_exclusive() ||
+           (overlap(job, wanted) && (job.cluster() == 0 || job.cluster() == wanted.cluster()));
+  };
+  const bool is_rescued = facts.era != Era{} || record.last_fence() >= least_fence_in(Era{1});
+  const bool may_be_live =
+      is_rescued || facts.feeders_fence != 0 ||
+      find_in(record.ended(), may_be_takeover) != nullptr ||
+      find_in(record.jobs(), [&](const Job& job) { return overlap(job, wanted); }) != nullptr;
+  return {may_be_live ? Verdict::kMayBeLive : Verdict::kBegin};
+}
+
+// A standby ends as a whole, or its other keys could be left between two instants.
+Judgement judge_over_standby(const RestoreWish& wish, const Job& standby) {
+  if (wish.mode == Mode::kReplace &&
+      difference_of({keys_of(standby)}, {keys_of(wish.job)}).empty()) {
+    return {Verdict::kBegin, &standby};
+  }
+  if (standby.phase() == Job::RESTORING) return {Verdict::kUnfinished, &standby};
+  if (!asks_to_take_over(wish, standby)) return {Verdict::kIsStandby, &standby};
+  if (wish.has_bounds && keys_of(wish.job) != keys_of(standby)) {
+    return {Verdict::kStandbyOfOtherKeys, &standby};
+  }
+  return {standby.phase() == Job::ENDING ? Verdict::kEnd : Verdict::kTakeOver, &standby};
+}
+
+bool have_one_instant(const Job& one, const Job& other) {
+  return one.series() == other.series() && one.next_number() == other.next_number() &&
+         one.time_ms() == other.time_ms();
+}
+
+bool is_repeat_of(const Job& job, const RestoreWish& wish) {
+  if (job.replaces() || job.series() != wish.job.series()) return false;
+  if (wish.is_folder && (wish.job.at_ms() == 0 || wish.job.at_ms() == job.at_ms())) return true;
+  return have_one_instant(job, wish.job);
+}
+
+// For a range that holds keys, and is to keep them.
+Judgement judge_repeat(const pb::RestoreRecord& record, const RestoreWish& wish, const Job& first) {
+  KeyRanges uncovered = {keys_of(wish.job)};
+  for (const Job& job : record.jobs()) {
+    if (job.id() == first.id() && job.phase() == first.phase() && have_one_instant(job, first)) {
+      uncovered = difference_of(uncovered, {keys_of(job)});
+    }
+  }
+  if (uncovered.empty() && is_repeat_of(first, wish)) {
+    return {first.phase() == Job::ENDING ? Verdict::kEnd : Verdict::kResume, &first};
+  }
+  // Whoever names a time, or gives a plain scan, asks for those rows beside whatever is there.
+  const auto is_in_the_way = [&](const Job& job) {
+    const bool is_meant =
+        wish.job.at_ms() != 0 ||
+        (!wish.is_folder && (wish.job.time_ms() == 0 || have_one_instant(job, wish.job)));
+    return overlap(job, wish.job) && job.phase() != Job::ENDING &&
+           !(wish.mode == Mode::kOnlyAbsent && is_meant);
+  };
+  const Job* unfinished = find_in(record.jobs(), is_in_the_way);
+  return {unfinished != nullptr ? Verdict::kUnfinished : Verdict::kBegin, unfinished};
+}
+
+// With kBegin, the job is one that is superseded.
+Judgement judge(const pb::RestoreRecord& record, const RestoreWish& wish,
+                const RestoreFacts& facts) {
+  if (wish.purpose == Purpose::kFeed) return judge_feeder(record, wish.job, facts);
+  const auto overlaps = [&](const Job& job) { return overlap(job, wish.job); };
+  const auto is_later = [&](const Job& job) {
+    return overlaps(job) && job.phase() != Job::FOLLOWING && job.fence() > wish.fence_at_start;
+  };
+  if (facts.era > wish.era_at_start || find_in(record.jobs(), is_later) != nullptr ||
+      find_in(record.ended(), is_later) != nullptr) {
+    return {Verdict::kBegunMeanwhile};
+  }
+  if (const Job* standby = exclusive_job_in(record);
+      standby != nullptr && (overlaps(*standby) || wish.purpose == Purpose::kNewStandby ||
+                             asks_to_take_over(wish, *standby))) {
+    return judge_over_standby(wish, *standby);
+  }
+  const Job* first = find_in(record.jobs(), overlaps);
+  if (first == nullptr || wish.mode == Mode::kReplace || facts.is_empty) {
+    return {Verdict::kBegin, first};
+  }
+  return judge_repeat(record, wish, *first);
+}
+
+Job job_for(const RestoreWish& wish, const Judgement& judgement) {
+  if (judgement.verdict == Verdict::kBegin) {
+    Job job = wish.job;
+    job.set_replaces(wish.mode == Mode::kReplace);
+    job.set_phase(wish.purpose == Purpose::kOnce ? Job::RESTORING : Job::FOLLOWING);
+    job.set_is_exclusive(wish.purpose != Purpose::kOnce ||
+                         (judgement.job != nullptr && judgement.job->is_exclusive()));
+    if (wish.purpose == Purpose::kOnce) job.clear_used_dates();
+    return job;
+  }
+  Job job = *judgement.job;
+  if (judgement.verdict == Verdict::kTakeOver) job.set_phase(Job::TAKING_OVER);
+  if (!job.is_exclusive()) {
+    job.set_low(wish.job.low());
+    job.set_high(wish.job.high());
+  }
+  return job;
+}
+
+// The two oldest become one, which forbids all that either did.
+void join_oldest(google::protobuf::RepeatedPtrField<Job>& ended) {
+  const Job& oldest = ended[0];
+  Job& next = ended[1];
+  next.set_low(std::min(oldest.low(), next.low()));
+  if (lower_high(oldest.high(), next.high()) == next.high()) next.set_high(oldest.high());
+  next.set_fence(std::max(oldest.fence(), next.fence()));
+  next.set_is_exclusive(oldest.is_exclusive() || next.is_exclusive());
+  if (oldest.cluster() != next.cluster()) next.clear_cluster();
+  ended.DeleteSubrange(0, 1);
+}
+
+}  // namespace
+
+RestorePlan plan_restore(const pb::RestoreRecord& record, const RestoreWish& wish,
+                         const RestoreFacts& facts, uint64_t random) {
+  RestorePlan plan{.record = record};
+  // A feeder of feature level 6 may record its standby after a takeover. It can write nothing.
+  if (const Job* standby = exclusive_job_in(record);
+      standby != nullptr && standby->id() == 0 && standby->fence() < facts.feeders_fence) {
+    take_keys(keys_of(*standby), plan.record);
+  }
+  const Judgement judgement = judge(plan.record, wish, facts);
+  plan.verdict = judgement.verdict;
+  plan.needs_empty_range = plan.verdict == Verdict::kBegin && wish.mode != Mode::kReplace &&
+                           (wish.mode == Mode::kIntoEmpty || judgement.job != nullptr);
+  if (plan.needs_empty_range && !facts.is_empty) plan.verdict = Verdict::kHoldsKeys;
+  if (plan.is_refusal()) {
+    if (judgement.job != nullptr) plan.job = *judgement.job;
+    return plan;
+  }
+
+  plan.job = job_for(wish, judgement);
+  uint64_t highest = std::max(record.last_fence(), facts.highest_fence);
+  for (const Job& job : record.jobs()) highest = std::max(highest, job.fence());
+  plan.job.set_fence(fence_above(highest, facts.era, random));
+  if (plan.job.id() == 0) plan.job.set_id(plan.job.fence());
+  take_keys(keys_of(plan.job), plan.record);
+  *plan.record.add_jobs() = plan.job;
+  plan.record.set_last_fence(plan.job.fence());
+  if (plan.record.jobs_size() <= kMostOpenJobs) return plan;
+  return {.verdict = Verdict::kTooManyJobs, .job = record.jobs(0), .record = record};
+}
+
+bool asks_to_take_over(const RestoreWish& wish, const Job& standby) {
+  if (!wish.is_folder || wish.mode != Mode::kIntoEmpty || standby.phase() == Job::RESTORING) {
+    return false;
+  }
+  if (wish.job.at_ms() == 0) return wish.job.series() == standby.series();
+  return wish.job.at_ms() == standby.time_ms() && standby.number() == standby.next_number();
+}
+
+const Job* job_of(const pb::RestoreRecord& record, uint64_t fence) {
+  return find_in(record.jobs(), [&](const Job& job) { return job.fence() == fence; });
+}
+
+const Job* exclusive_job_in(const pb::RestoreRecord& record) {
+  return find_in(record.jobs(), [](const Job& job) { return job.is_exclusive(); });
+}
+
+pb::RestoreRecord with_job(pb::RestoreRecord record, uint64_t fence, const Job& job) {
+  for (Job& listed : *record.mutable_jobs()) {
+    if (listed.fence() != fence) continue;
+    listed = job;
+    record.set_last_fence(std::max(record.last_fence(), job.fence()));
+  }
+  return record;
+}
+
+pb::RestoreRecord with_job_ended(pb::RestoreRecord record, uint64_t fence) {
+  const Job* job = job_of(record, fence);
+  if (job == nullptr) return record;
+  Job& ended = *record.add_ended();
+  ended.set_low(job->low());
+  ended.set_high(job->high());
+  ended.set_fence(fence);
+  ended.set_phase(Job::ENDING);
+  ended.set_cluster(job->cluster());
+  ended.set_is_exclusive(job->is_exclusive());
+  take_keys(keys_of(ended), record);
+  if (record.ended_size() > kMostEndedJobs) join_oldest(*record.mutable_ended());
+  return record;
+}
+
+pb::Restore bar_of(const Job& job, bool releases) {
+  pb::Restore bar;
+  bar.set_backup(job.series() + job.next_number());
+  bar.set_low(job.low());
+  bar.set_high(job.high());
+  bar.set_finished(releases);
+  bar.set_job(job.id());
+  bar.set_is_exclusive(job.id() != 0 && job.is_exclusive());
+  return bar;
+}
+
+}  // namespace roamtree::backup

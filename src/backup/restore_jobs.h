@@ -1,0 +1,116 @@
+// Who may restore which keys. This header tells the whole protocol, and its functions make all of
+// its decisions. They do no I/O, so tools/model/restores.h runs them as the command does.
+//
+// A *job* is one restore of a range, which may take several runs of the command. A standby is a job
+// that does not end until a takeover. Group 0 keeps the *record* of jobs (proto/restore.proto),
+// which changes only by compare-and-set. A process:
+//
+//  1. Claims. It reads the record, and `plan_restore` says whether it begins a job, goes on with
+//     one, or is refused. It puts a new *fence* in that job, higher than all before (base/fence.h).
+//  2. Raises that fence on the job's keys, in their groups (group/restore_fences.h). No earlier
+//     process writes there afterwards. In a standby nobody else does either.
+//  3. Stores rows, with its fence on every write.
+//  4. Ends. It records that all rows are stored, releases the keys in their groups, and moves the
+//     job to the list of those that have ended.
+//
+// Invariants:
+//
+//  - A key belongs to at most one open job, and a job's phase only advances. So no feeder claims a
+//    standby whose takeover has begun.
+//  - A job keeps its instant, and the groups note which keys it has stored. So a repeat mixes no
+//  two
+//    instants, and brings back no key that was erased since.
+//  - A process supersedes only those that had claimed before it started, or feeders.
+//  - A supervisor may start a feeder at any time. So a feeder begins no standby where the same
+//    cluster's backup has been restored, nor in a cluster that has been a standby or been rescued.
+//  - A rescue drops every open job, since it may have lost rows that those had stored. It may have
+//    lost the record too, so it stops every process that had started.
+//
+// Below the level kRestoreJobs, group 0 records only a standby, with no phase, and only a standby's
+// processes have fences.
+#pragma once
+
+#include <cstdint>
+
+#include "base/era.h"
+#include "base/key_ranges.h"
+#include "proto/restore.pb.h"
+#include "proto/walk.pb.h"
+
+namespace roamtree::backup {
+
+// What a command asks for.
+struct RestoreWish {
+  enum class Mode { kIntoEmpty, kOnlyAbsent, kReplace };
+  enum class Purpose { kOnce, kFeed, kNewStandby };
+
+  Mode mode = Mode::kIntoEmpty;
+  Purpose purpose = Purpose::kOnce;
+  // The backup, the range and the instant of the job that it would begin.
+  pb::RestoreJob job;
+  // Unless it has an `at_ms`, a folder stands for any of its instants.
+  bool is_folder = false;
+  // Whether the range was given. Otherwise it is all of the backup's.
+  bool has_bounds = false;
+  // The record's `last_fence`, and the cluster's era, when the command started.
+  uint64_t fence_at_start = 0;
+  Era era_at_start{};
+};
+
+// What the groups said, after the record had been read.
+struct RestoreFacts {
+  Era era{};
+  // As in group/restore_fences.h, and the highest fence of any kind.
+  uint64_t feeders_fence = 0;
+  uint64_t highest_fence = 0;
+  // Whether the range holds no key.
+  bool is_empty = false;
+};
+
+struct RestorePlan {
+  enum class Verdict {
+    kBegin,
+    kResume,
+    kFeed,
+    kTakeOver,
+    // An earlier run has stored every row.
+    kEnd,
+    // The rest are refusals.
+    kHoldsKeys,
+    kBegunMeanwhile,
+    kUnfinished,
+    kTooManyJobs,
+    kIsStandby,
+    kStandbyOfOtherFolder,
+    kStandbyOfOtherKeys,
+    kMayBeLive,
+  };
+
+  bool is_refusal() const { return verdict > Verdict::kEnd; }
+
+  Verdict verdict = Verdict::kBegin;
+  // The process's job, with its new fence. For a refusal, the job that is in the way, if any.
+  pb::RestoreJob job;
+  // What the record is to become.
+  pb::RestoreRecord record;
+  // The range must still be empty once the fence has been raised. Otherwise the job is to be ended.
+  bool needs_empty_range = false;
+};
+
+RestorePlan plan_restore(const pb::RestoreRecord& record, const RestoreWish& wish,
+                         const RestoreFacts& facts, uint64_t random);
+// Whether it names the standby's folder with no flag, or with the time of its whole instant.
+bool asks_to_take_over(const RestoreWish& wish, const pb::RestoreJob& standby);
+
+inline KeyRange keys_of(const pb::RestoreJob& job) { return {job.low(), job.high()}; }
+// Null if the process with this fence has been superseded, or has ended its job.
+const pb::RestoreJob* job_of(const pb::RestoreRecord& record, uint64_t fence);
+// The standby, or the job that is replacing it. Null if there is neither.
+const pb::RestoreJob* exclusive_job_in(const pb::RestoreRecord& record);
+// These two change the job that has this fence, if any.
+pb::RestoreRecord with_job(pb::RestoreRecord record, uint64_t fence, const pb::RestoreJob& job);
+pb::RestoreRecord with_job_ended(pb::RestoreRecord record, uint64_t fence);
+// What a BAR_DATES write names to raise the job's fence, or to release its keys.
+pb::Restore bar_of(const pb::RestoreJob& job, bool releases);
+
+}  // namespace roamtree::backup

@@ -1,0 +1,107 @@
+// What single commands are told. How they meet is the job of tools/model/restores.h.
+#include "backup/restore_jobs.h"
+
+#include <gtest/gtest.h>
+
+#include "group/restore_record.h"
+
+namespace roamtree::backup {
+namespace {
+
+using enum RestoreWish::Mode;
+using Purpose = RestoreWish::Purpose;
+using Verdict = RestorePlan::Verdict;
+
+RestoreWish of_folder(RestoreWish::Mode mode, uint64_t latest, const KeyRange& keys = {},
+                      Purpose purpose = Purpose::kOnce) {
+  RestoreWish wish{
+      .mode = mode, .purpose = purpose, .is_folder = true, .has_bounds = keys != KeyRange{}};
+  wish.job.set_cluster(1);
+  wish.job.set_series(2);
+  wish.job.set_next_number(latest);
+  wish.job.set_time_ms(1000 * latest);
+  wish.job.set_low(keys.low);
+  wish.job.set_high(keys.high);
+  return wish;
+}
+
+class RestoreJobs : public testing::Test {
+ protected:
+  RestorePlan claim(RestoreWish wish, const RestoreFacts& facts = {}) {
+    wish.fence_at_start = record.last_fence();
+    RestorePlan plan = plan_restore(record, wish, facts, /*random=*/0);
+    record = plan.record;
+    return plan;
+  }
+  void run(const RestoreWish& wish) {
+    const uint64_t fence = claim(wish).job.fence();
+    record = with_job_ended(record, fence);
+  }
+
+  pb::RestoreRecord record;
+};
+
+TEST_F(RestoreJobs, ARepeatKeepsItsInstantButNoOtherRestoreTakesThat) {
+  const RestorePlan first = claim(of_folder(kOnlyAbsent, 1, {"a", "m"}));
+  const RestorePlan repeat = claim(of_folder(kOnlyAbsent, 2, {"a", "m"}));
+  EXPECT_EQ(repeat.job.next_number(), 1);
+  EXPECT_EQ(repeat.job.id(), first.job.id());
+  EXPECT_EQ(job_of(record, first.job.fence()), nullptr);
+
+  RestoreWish newer_file = of_folder(kOnlyAbsent, 2, {"a", "m"});
+  newer_file.is_folder = false;
+  EXPECT_EQ(claim(newer_file).verdict, Verdict::kUnfinished);
+  EXPECT_EQ(claim(of_folder(kOnlyAbsent, 2)).verdict, Verdict::kUnfinished);
+  const RestorePlan afresh = claim(of_folder(kOnlyAbsent, 2), {.is_empty = true});
+  EXPECT_EQ(afresh.job.next_number(), 2);
+  EXPECT_TRUE(afresh.needs_empty_range);
+}
+
+TEST_F(RestoreJobs, ARepeatOfOneThatHadStoredAllOnlyEndsIt) {
+  pb::RestoreJob job = claim(of_folder(kIntoEmpty, 1), {.is_empty = true}).job;
+  job.set_phase(pb::RestoreJob::ENDING);
+  record = with_job(record, job.fence(), job);
+  const RestorePlan repeat = claim(of_folder(kIntoEmpty, 2));
+  EXPECT_EQ(repeat.verdict, Verdict::kEnd);
+  record = with_job_ended(record, repeat.job.fence());
+  EXPECT_EQ(claim(of_folder(kIntoEmpty, 1)).verdict, Verdict::kHoldsKeys);
+}
+
+TEST_F(RestoreJobs, ATakeoverIsRememberedThroughAnyNumberOfLaterRestores) {
+  run(of_folder(kReplace, 1, {"m", ""}));
+  RestoreWish other = of_folder(kReplace, 1, {"a", "b"});
+  other.job.set_cluster(7);
+  for (int count = 0; count < 100; count++) run(other);
+  EXPECT_LT(record.ended_size(), 100);
+  EXPECT_EQ(claim(of_folder(kReplace, 1, {"x", ""}, Purpose::kFeed)).verdict, Verdict::kMayBeLive);
+}
+
+TEST_F(RestoreJobs, AClusterThatHasRestoredOnlyItsOwnBackupsMayBecomeAStandby) {
+  RestoreWish own = of_folder(kReplace, 1);
+  own.job.set_cluster(7);
+  run(own);
+  EXPECT_EQ(claim(of_folder(kReplace, 1, {}, Purpose::kFeed)).verdict, Verdict::kBegin);
+}
+
+TEST_F(RestoreJobs, AStandbyOfLevel6IsCarriedOnUnlessItWasRecordedAfterATakeover) {
+  pb::MarkRecord saved;
+  *saved.mutable_standby() = group::as_of_level_6(of_folder(kIntoEmpty, 5).job);
+  saved.mutable_standby()->set_number(4);
+  saved.mutable_standby()->set_fence(100);
+  const RestoreWish feeder = of_folder(kReplace, 6, {}, Purpose::kFeed);
+  record = group::restores_in(saved);
+  EXPECT_EQ(claim(feeder, {.feeders_fence = 101}).verdict, Verdict::kMayBeLive);
+  EXPECT_TRUE(record.jobs().empty());
+
+  record = group::restores_in(saved);
+  const RestorePlan plan = claim(feeder, {.feeders_fence = 100});
+  EXPECT_EQ(plan.verdict, Verdict::kFeed);
+  EXPECT_EQ(plan.job.next_number(), 5);
+  // An older program then finds no standby, and can record none.
+  group::set_restores(record, saved);
+  EXPECT_FALSE(saved.has_standby());
+  EXPECT_FALSE(group::applies(pb::StandbyChange(), saved));
+}
+
+}  // namespace
+}  // namespace roamtree::backup
