@@ -164,6 +164,13 @@ def test_a_follower_that_is_stopped_stores_every_earlier_write_or_fails(new_clus
         assert follower.process.wait(TIMEOUT_S) == REFUSED
 
 
+def test_a_follower_prints_no_instant_whose_earlier_files_are_gone(cluster, key, tmp_path):
+    with following("backup", tmp_path, cluster, "--from", key, "--to", key + "~") as follower:
+        follower.catch_up()
+        next(tmp_path.glob("*.whole")).unlink()
+        assert follower.process.wait(TIMEOUT_S) == BAD_INPUT and "lacks" in follower.output.read_text()
+
+
 def test_a_merge_needs_room_only_for_the_merged_file(mount_small_disk, new_cluster, tmp_path):  # noqa: F811
     cluster, folder = new_cluster(), tmp_path / "small"
     mount_small_disk(folder, mib=160)

@@ -33,6 +33,12 @@ def test_a_backup_does_not_share_its_draft_with_one_of_the_same_process_id(clust
     assert [draft.read_text() for draft in tmp_path.glob("backup.*")] == ["theirs\n"]
 
 
+def test_a_first_backup_follows_its_link(cluster, tmp_path):
+    (tmp_path / "link").symlink_to("target")
+    cluster("backup", tmp_path / "link", *PATIENTLY)
+    assert (tmp_path / "target").is_file()
+
+
 def test_a_backup_is_refused_while_an_earlier_one_may_still_replace_its_file(new_cluster, tmp_path):
     cluster, file = new_cluster(), tmp_path / "backup"
     cluster.pause(0, 1, 2)

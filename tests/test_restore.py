@@ -192,6 +192,17 @@ def test_only_absent_works_below_level_4(new_cluster, tmp_path):
     assert 3000 < float(cluster("ttl", "hold").stdout) < 3700
 
 
+def test_no_backup_is_made_of_an_unfinished_restore(halted, tmp_path):
+    cluster, job = halted
+    job.kill()
+    for words in ["backup", tmp_path / "backup"], ["backup", tmp_path / "backup", "--plain-scan"], ["dump", "--at-one-instant"]:
+        assert_one_sentence(cluster(*words, *PATIENTLY, expect=BAD_INPUT), "unfinished")
+    # This is the guide's way to give a restore up.
+    cluster("backup", tmp_path / "scan", "--plain-scan", *PATIENTLY)
+    cluster("restore", tmp_path / "scan", "--only-absent", *PATIENTLY)
+    cluster("backup", tmp_path / "backup", *PATIENTLY)
+
+
 def test_a_sale_during_a_restore_stays(halted):
     cluster, job = halted
     cluster("insert", "09999", "sold", *PATIENTLY)

@@ -185,6 +185,22 @@ def test_a_standby_is_neither_fed_nor_taken_over_for_more_keys_than_it_has(new_c
     assert_feeder_is_refused(folder, standby, "--replace", "--to", "event2")
 
 
+def test_a_standby_is_not_backed_up_and_runs_no_retry_after_a_rescue(new_cluster, tmp_path):
+    main, standby, folder = new_cluster(), new_cluster(), tmp_path / "instants"
+    folder.mkdir()
+    with following("backup", tmp_path / "own", standby) as own_follower:
+        own_follower.catch_up()
+        with following("backup", folder, main), following("restore", folder, standby) as feeder:
+            feeder.catch_up()
+            sale = "add", "sold", 1, "--request-id", request_id(), *PATIENTLY
+            main(*sale)
+            feeder.catch_up()
+        assert own_follower.process.wait(TIMEOUT_S) == BAD_INPUT
+    assert_one_sentence(standby("backup", tmp_path / "file", *PATIENTLY, expect=BAD_INPUT), "standby")
+    rescue(standby)
+    standby(*sale, expect=UNKNOWN)
+
+
 def test_no_feeder_supersedes_a_takeover(new_cluster, tmp_path):
     main, standby = new_cluster(), new_cluster()
     with following("backup", tmp_path, main) as follower:

@@ -142,7 +142,6 @@ Job job_for(const RestoreWish& wish, const Judgement& judgement) {
     job.set_phase(wish.purpose == Purpose::kOnce ? Job::RESTORING : Job::FOLLOWING);
     job.set_is_exclusive(wish.purpose != Purpose::kOnce ||
                          (judgement.job != nullptr && judgement.job->is_exclusive()));
-    if (wish.purpose == Purpose::kOnce) job.clear_used_dates();
     return job;
   }
   Job job = *judgement.job;

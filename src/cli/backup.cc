@@ -9,6 +9,7 @@
 #include "cli/draft_file.h"
 #include "cli/failure.h"
 #include "cli/records.h"
+#include "cli/restore_guard.h"
 #include "cli/row_text.h"
 #include "client/request_dates.h"
 
@@ -87,8 +88,14 @@ void back_up(const ClientOptions& options, const NewBackupRequest& request) {
   }
   const auto sink = [&](std::string_view bytes) { is_to_file ? file->write(bytes) : print(bytes); };
   const bool is_plain = request.plain_scan || !runner.is_supported();
+  // A plain scan promises no instant, so it may be asked for if it replaces nothing.
+  std::optional<RestoreGuard> guard;
+  if (!request.plain_scan || (is_to_file && std::filesystem::is_regular_file(request.path))) {
+    guard.emplace(runner.client(), range, RestoreGuard::Against::kEveryRestore);
+  }
   const std::string summary = is_plain ? write_plain_scan(runner.client(), range, sink)
                                        : write_instant(runner, range, sink);
+  if (guard) guard->check();
   is_to_file ? file->commit() : flush_output();
   // Not on standard output, which the path may lead to.
   if (is_to_file) print_aside(summary);
@@ -102,7 +109,9 @@ void dump_one_instant(const ClientOptions& options, const KeyRange& range) {
   {
     CaptureRunner runner(options);
     require_instants(runner);
+    RestoreGuard guard(runner.client(), range, RestoreGuard::Against::kEveryRestore);
     write_instant(runner, range, [&](std::string_view bytes) { spool << bytes; });
+    guard.check();
   }
   CheckedBackup copy(std::move(spool));
   const WallTime instant = from_unix_ms(copy.instant().time_ms());

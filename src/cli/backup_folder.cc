@@ -188,7 +188,8 @@ std::unique_ptr<CheckedBackup> BackupFolder::check(uint64_t number) const {
 
 // A whole file and the changes up to the next one are kept or removed together. The latest go
 // first, so that whatever is left can be restored.
-void BackupFolder::remove_older_than(Duration age, const pb::BackupInstant& latest) const {
+void BackupFolder::remove_older_than(Duration age, const pb::BackupInstant& latest,
+                                     const std::vector<uint64_t>& needed) const {
   const auto is_old = [&](const Files& files) {
     return files.time_ms + age / 1ms <= latest.time_ms() &&
            fs::file_time_type::clock::now() -
@@ -208,7 +209,13 @@ void BackupFolder::remove_older_than(Duration age, const pb::BackupInstant& late
     return run < wholes.size() && rollbacks[run] != rollbacks[run - 1];
   };
   for (size_t run = 1; run < wholes.size(); run++) {
-    if (has_rollback(run)) continue;
+    const auto is_in_run = [&](uint64_t number) {
+      return wholes[run] <= number && number < wholes[run - 1];
+    };
+    if (has_rollback(run) || std::ranges::any_of(needed, is_in_run) ||
+        is_held(instants_.at(wholes[run]).whole)) {
+      continue;
+    }
     for (auto instant = instants_.find(wholes[run - 1]); instant->first != wholes[run];) {
       const auto& [number, files] = *--instant;
       // By these changes a standby may have to tell that it has reached the rollback.

@@ -57,9 +57,11 @@ class BackupFolder {
   // The changes that lead from one instant to a later one.
   std::vector<std::string> files_between(uint64_t earlier, uint64_t later) const;
   std::unique_ptr<CheckedBackup> check(uint64_t number) const;
-  // Removes the files that only older instants need, but keeps the last instant before each
-  // rollback. An instant must be that old by this machine's clock, and also by the cluster's.
-  void remove_older_than(Duration age, const pb::BackupInstant& latest) const;
+  // Removes the files that only older instants need. An instant must be that old by this machine's
+  // clock, and also by the cluster's. It keeps the last one before each rollback, those that some
+  // process is reading, and those in `needed`.
+  void remove_older_than(Duration age, const pb::BackupInstant& latest,
+                         const std::vector<uint64_t>& needed) const;
 
  private:
   // Either path may be empty.

@@ -35,8 +35,9 @@ class FolderOfInstants : public testing::Test {
 
   BackupFolder folder() const { return BackupFolder(path_); }
 
-  std::vector<uint64_t> left_after_keeping(Duration age) const {
-    folder().remove_older_than(age, latest_);
+  std::vector<uint64_t> left_after_keeping(Duration age,
+                                           const std::vector<uint64_t>& needed = {}) const {
+    folder().remove_older_than(age, latest_, needed);
     std::vector<uint64_t> left;
     for (uint64_t number = 1; number <= count_; number++) {
       if (folder().has(number)) left.push_back(number);
@@ -97,6 +98,14 @@ TEST_F(FolderOfInstants, KeepsTheInstantsOnBothSidesOfARollback) {
     EXPECT_EQ(left_after_keeping(0h), std::vector<uint64_t>({3, 4, 5, 9}));
     EXPECT_EQ(folder().last_before_rollback(), 4);
   }
+}
+
+TEST_F(FolderOfInstants, KeepsTheInstantsThatAreBeingRestored) {
+  for (uint64_t number = 1; number <= 7; number++) add(number * kHourMs, number % 2 == 1, 1h);
+  std::unique_ptr<CheckedBackup> being_read = folder().check(2);
+  EXPECT_EQ(left_after_keeping(0h, /*needed=*/{6}), std::vector<uint64_t>({1, 2, 5, 6, 7}));
+  being_read.reset();
+  EXPECT_EQ(left_after_keeping(0h), std::vector<uint64_t>({7}));
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include "cli/backup_folder.h"
 #include "cli/draft_file.h"
 #include "cli/failure.h"
+#include "cli/restore_guard.h"
 #include "cli/stop_request.h"
 #include "store/file.h"
 
@@ -25,6 +26,7 @@ constexpr Duration kPeriod = 2s;
 constexpr uint64_t kLeastBytesToMerge = 64 << 20;
 constexpr uint64_t kMostFilesToMerge = 20'000;
 constexpr uint64_t kInstantsBetweenRemovals = 300;
+constexpr int kRestsPerListing = 10;
 // The next instants have the first claim on the disk, so a merge leaves them a quarter of the last
 // whole file's size, and at least this.
 constexpr uint64_t kLeastBytesLeftByMerge = 16 << 20;
@@ -110,6 +112,7 @@ class Follower {
   Follower(CaptureRunner& runner, const NewBackupRequest& request)
       : runner_(runner),
         keep_(request.keep),
+        guard_(runner.client(), request.range(), RestoreGuard::Against::kStandby),
         lock_(lock_folder(request.path)),
         path_(fs::canonical(request.path)),
         header_(runner.new_header(request.range())) {
@@ -175,7 +178,7 @@ class Follower {
     const std::unique_ptr<CheckedBackup> last = folder.check(folder.latest());
     for (const std::string& file : folder.files_of(last->number())) count(fs::file_size(file));
     last_ = last->instant();
-    if (keep_) folder.remove_older_than(*keep_, last_);
+    if (keep_) folder.remove_older_than(*keep_, last_, guard_.instants_needed(found.series()));
     header_.set_series(found.series());
     header_.set_number(last->number() + 1);
     header_.set_since_ms(last->instant().time_ms());
@@ -189,7 +192,9 @@ class Follower {
     const bool went_back =
         last_.mark() != 0 && (instant.era() != last_.era() || instant.mark() <= last_.mark());
     instant.set_rollbacks(last_.rollbacks() + (went_back ? 1 : 0));
+    require_no_standby();
     count(file_->finish(instant));
+    require_earlier_files();
     if (went_back) {
       print_aside(
           fmt::format("The cluster was rescued or went back after {}, and may have lost writes; a "
@@ -203,6 +208,25 @@ class Follower {
     header_.set_number(header_.number() + 1);
     header_.set_since_ms(instant.time_ms());
     file_ = std::make_unique<InstantFile>(path_, header_);
+  }
+
+  void require_no_standby() {
+    while (true) {
+      try {
+        return guard_.check();
+      } catch (const Failure& failure) {
+        if (failure.exit_code == static_cast<int>(Outcome::kBadInput) || is_stop_requested) throw;
+        print_aside(fmt::format("{} Still trying.\n", failure.what()));
+      }
+    }
+  }
+
+  // Something else may have tidied them away. A large folder is listed less often than every time.
+  void require_earlier_files() {
+    const auto began = std::chrono::steady_clock::now();
+    if (began < next_listing_) return;
+    BackupFolder(path_).files_of(header_.number());
+    next_listing_ = began + kRestsPerListing * (std::chrono::steady_clock::now() - began);
   }
 
   // The first file that is counted is a whole one.
@@ -238,10 +262,12 @@ class Follower {
         fs::space(path_).available < 2 * std::max(whole_bytes_, kLeastBytesToMerge);
     if (keep_ && (header_.number() >= next_removal_ || is_urgent)) {
       next_removal_ = header_.number() + kInstantsBetweenRemovals;
-      tidying_ = std::async(std::launch::async, [path = path_, keep = *keep_, last = last_] {
-        BackupFolder(path).remove_older_than(keep, last);
-        return uint64_t{0};
-      });
+      tidying_ =
+          std::async(std::launch::async, [path = path_, keep = *keep_, last = last_,
+                                          needed = guard_.instants_needed(header_.series())] {
+            BackupFolder(path).remove_older_than(keep, last, needed);
+            return uint64_t{0};
+          });
     } else if (is_merge_due_ && header_.number() >= next_merge_) {
       tidying_ = std::async(std::launch::async, write_whole_file, path_, header_.number(),
                             std::max(whole_bytes_ / 4, kLeastBytesLeftByMerge));
@@ -251,6 +277,7 @@ class Follower {
 
   CaptureRunner& runner_;
   const std::optional<Duration> keep_;
+  RestoreGuard guard_;
   const net::Descriptor lock_;
   const fs::path path_;
   pb::BackupInstant last_;
@@ -261,6 +288,7 @@ class Follower {
   uint64_t whole_bytes_ = 0;
   uint64_t changed_bytes_ = 0;
   uint64_t files_ = 0;
+  std::chrono::steady_clock::time_point next_listing_;
   bool is_merge_due_ = false;
   // The numbers of the instants before which neither is tried.
   uint64_t next_merge_ = 0;

@@ -18,6 +18,7 @@ CheckedBackup::CheckedBackup(std::vector<std::string> paths, bool shows_progress
   for (size_t file = 0; file < names_.size(); file++) {
     if (!from_stdin) open(file);
     if (!from_stdin && std::filesystem::is_regular_file(names_[file])) {
+      if (file == 0) lock_ = hold_file(names_[file]);
       check(file_, nullptr, progress.get());
       continue;
     }

@@ -8,6 +8,7 @@
 
 #include "backup/overlay.h"
 #include "cli/backup_file.h"
+#include "cli/file_lock.h"
 #include "cli/load.h"
 #include "cli/terminal.h"
 
@@ -55,6 +56,8 @@ class CheckedBackup {
   std::string load(size_t patch);
 
   std::vector<std::string> names_;
+  // On the first file, so that no follower removes these.
+  net::Descriptor lock_;
   // One file is open at a time.
   std::fstream file_;
   size_t open_file_ = 0;

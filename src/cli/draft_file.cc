@@ -1,10 +1,10 @@
 #include "cli/draft_file.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <unistd.h>
 
 #include "cli/failure.h"
+#include "cli/file_lock.h"
 #include "store/file.h"
 
 namespace roamtree::cli {
@@ -17,7 +17,9 @@ DraftFile::DraftFile(const fs::path& path) : path_(path) {
     check(static_cast<bool>(file_));
     return;
   }
-  path_ = fs::weakly_canonical(fs::absolute(path));
+  // A link may lead to a file that has yet to be made.
+  while (fs::is_symlink(path_)) path_ = path_.parent_path() / fs::read_symlink(path_);
+  path_ = fs::weakly_canonical(fs::absolute(path_));
   std::string draft = fmt::format("{}{}XXXXXX", path_.string(), kDraftMark);
   file_ = net::Descriptor(mkostemp(draft.data(), O_CLOEXEC));
   check(static_cast<bool>(file_));
@@ -25,14 +27,13 @@ DraftFile::DraftFile(const fs::path& path) : path_(path) {
 }
 
 // Each locks its own draft before it looks, so of two that begin together at least one is refused.
-void DraftFile::require_no_rival() const {
+void DraftFile::require_no_rival() {
   if (draft_.empty()) return;
-  check(flock(file_.get(), LOCK_EX) == 0);
+  lock_ = hold_file(draft_);
   const std::string prefix = fmt::format("{}{}", path_.string(), kDraftMark);
   for (const fs::directory_entry& entry : fs::directory_iterator(path_.parent_path())) {
     if (entry.path() == draft_ || !entry.path().string().starts_with(prefix)) continue;
-    const net::Descriptor other(open(entry.path().c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-    if (other && flock(other.get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+    if (is_held(entry.path())) {
       throw bad_input("Another backup is writing {}; stop that one first, or give another name.",
                       path_.string());
     }

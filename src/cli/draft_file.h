@@ -22,7 +22,7 @@ class DraftFile {
   ~DraftFile();
 
   // Throws if another process is writing the path. It might finish last, with older rows.
-  void require_no_rival() const;
+  void require_no_rival();
   void write(std::string_view bytes) const;
   void commit() { commit_as(path_); }
   // The path must be in the same folder.
@@ -35,6 +35,7 @@ class DraftFile {
   // Empty if there is none to remove.
   std::filesystem::path draft_;
   net::Descriptor file_;
+  net::Descriptor lock_;
 };
 
 }  // namespace roamtree::cli

@@ -186,8 +186,8 @@ void JobOwner::raise(const pb::DateSet& dates) {
   if (raised.ok()) return;
   if (raised.outcome == Outcome::kBadInput) throw superseded();
   throw Failure(Outcome::kRefused,
-                "The restore cannot reach all its keys; run it again once `roamtree status` shows "
-                "the cluster serving.");
+                "Some groups of the range did not answer, so no more rows were stored; try again "
+                "once `roamtree status` shows the cluster serving.");
 }
 
 void JobOwner::take_higher_fence() {

@@ -21,7 +21,7 @@ Failure interrupted(std::string_view cause);
 
 class JobOwner {
  public:
-  // Reads the record. `client` must have its own thread.
+  // Reads the record.
   explicit JobOwner(Client& client);
 
   Client& client() const { return client_; }

@@ -147,7 +147,6 @@ class Restore {
     wish_.job.set_time_ms(backup_->instant().time_ms());
     wish_.job.set_next_time_ms(backup_->instant().time_ms());
     wish_.job.set_rollbacks(backup_->instant().rollbacks());
-    wish_.job.set_used_dates(serialize(backup_->instant().used_dates()));
     wish_.job.set_fed_ms(owner_.cluster_time_ms());
   }
 
@@ -323,8 +322,9 @@ class Restore {
     } else if (loads_instant(plan)) {
       said = load_first_instant(plan);
     } else {
-      owner_.raise({});
+      fence_standby(owner_, BackupFolder(request_.path));
     }
+    backup_.reset();
     const pb::RestoreJob::Phase phase = plan.job.phase();
     if (phase == pb::RestoreJob::RESTORING || phase == pb::RestoreJob::ENDING) {
       owner_.end();

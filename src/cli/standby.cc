@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <thread>
 
-#include "base/serialize.h"
 #include "cli/change_loader.h"
 #include "cli/stop_request.h"
 
@@ -101,12 +100,13 @@ void report(const pb::RestoreJob& standby) {
 
 // Returns whether there was anything new.
 bool catch_up(JobOwner& owner, const BackupFolder& folder) {
-  pb::RestoreJob standby = owner.job();
-  const std::unique_ptr<CheckedBackup> changes = Backlog(standby, folder).check_changes();
+  const std::unique_ptr<CheckedBackup> changes = Backlog(owner.job(), folder).check_changes();
   if (changes == nullptr) return false;
+  // So that no retry of a write in the other cluster runs again here, however the standby ends.
+  owner.raise(changes->instant().used_dates());
+  pb::RestoreJob standby = owner.job();
   standby.set_next_number(changes->number());
   standby.set_next_time_ms(changes->instant().time_ms());
-  standby.set_used_dates(serialize(changes->instant().used_dates()));
   owner.update(standby);
   load_changes(owner.client(), *changes, backup::keys_of(standby));
   standby.set_number(standby.next_number());
@@ -117,19 +117,14 @@ bool catch_up(JobOwner& owner, const BackupFolder& folder) {
   return true;
 }
 
-// So that no retry of a write in the other cluster runs again here. A feeder of feature level 6 has
-// recorded no dates.
-void bar_used_dates(JobOwner& owner, const BackupFolder& folder) {
-  const pb::RestoreJob& standby = owner.job();
-  pb::DateSet dates;
-  dates.ParseFromString(standby.used_dates());
-  if (standby.next_time_ms() == 0 && folder.has(standby.number())) {
-    dates = folder.instant_of(standby.number()).used_dates();
-  }
-  owner.raise(dates);
-}
-
 }  // namespace
+
+// A feeder of release 0.7.0 barred its instant's dates only if it was stopped in good order.
+void fence_standby(JobOwner& owner, const BackupFolder& folder) {
+  const uint64_t number = owner.job().number();
+  const bool lacks_dates = owner.job().next_time_ms() == 0 && folder.has(number);
+  owner.raise(lacks_dates ? folder.instant_of(number).used_dates() : pb::DateSet());
+}
 
 void feed_standby(JobOwner& owner, const std::string& folder) {
   report(owner.job());
@@ -158,10 +153,8 @@ void feed_standby(JobOwner& owner, const std::string& folder) {
     }
     std::this_thread::sleep_for(pause);
   }
-  const BackupFolder listed(folder);
   if (has_failed) owner.update(owner.job());
-  if (owner.job().next_number() != owner.job().number()) catch_up(owner, listed);
-  bar_used_dates(owner, listed);
+  if (owner.job().next_number() != owner.job().number()) catch_up(owner, BackupFolder(folder));
 }
 
 uint64_t check_takeover(pb::RestoreJob standby, const BackupFolder& folder) {
@@ -177,11 +170,6 @@ void take_over(JobOwner& owner, const BackupFolder& folder, bool catches_up) {
   if (!catches_up || !catch_up(owner, folder)) report(owner.job());
   if (catches_up && Backlog(owner.job(), folder).is_at_rollback()) {
     print("Later instants were left out, since the first cluster had been rescued or gone back.\n");
-  }
-  try {
-    bar_used_dates(owner, folder);
-  } catch (const Failure& failure) {
-    throw interrupted(failure.what());
   }
   owner.end();
   print("It is a standby no longer, and may be written to.\n");

@@ -20,6 +20,8 @@ namespace roamtree::cli {
 inline constexpr std::string_view kHowToBeginAgain =
     "to discard what it holds and begin again, restore once with --replace --new-standby";
 
+// Raises the fence of a process that finds the first instant stored.
+void fence_standby(JobOwner& owner, const BackupFolder& folder);
 // Applies each new instant until SIGTERM or SIGINT, or until the owner is outdated.
 void feed_standby(JobOwner& owner, const std::string& folder);
 // Returns the time of the instant that a takeover would reach. Throws a Failure if it would fail.

@@ -26,7 +26,7 @@ void GroupTime::save(pb::SavedGroup& saved) const {
     entry.set_low(bar.keys.low);
     entry.set_high(bar.keys.high);
     bar.dates.save(*entry.mutable_dates());
-    entry.set_is_restored(bar.is_restored);
+    entry.mutable_dates()->set_bar_kind(bar.kind);
   }
 }
 
@@ -39,7 +39,7 @@ void GroupTime::restore(const pb::SavedGroup& saved) {
   for (const pb::SavedGroup::Bar& entry : saved.bars()) {
     bars_.push_back({{entry.low(), entry.high()},
                      DateSet(entry.dates(), max_intervals()),
-                     entry.is_restored()});
+                     entry.dates().bar_kind()});
   }
 }
 
@@ -78,20 +78,21 @@ bool GroupTime::is_too_new(std::string_view key, uint64_t date_ms) const {
 uint64_t GroupTime::date_for_new_id(std::string_view key) const {
   DateSet barred;
   for (const Bar& bar : bars_) {
-    if (bar.is_restored || bar.keys.contains(key)) barred.add(bar.dates, SIZE_MAX);
+    if (bar.kind != pb::DateSet::FORGOTTEN || bar.keys.contains(key))
+      barred.add(bar.dates, SIZE_MAX);
   }
   return barred.first_absent_from(now_ms_);
 }
 
-void GroupTime::bar_restored(KeyRange keys, const pb::DateSet& dates, bool is_for_all_steps) {
+void GroupTime::bar_restored(KeyRange keys, const pb::DateSet& dates, BarKind kind) {
   DateSet restored = DateSet(dates, max_intervals()).through(now_ms_ + kMostFutureMs);
   used_.add(restored, max_intervals());
-  bar(std::move(keys), std::move(restored), is_for_all_steps);
+  bar(std::move(keys), std::move(restored), kind);
 }
 
-bool GroupTime::is_restored(const KeyRanges& keys, uint64_t date_ms) const {
+bool GroupTime::is_barred(const KeyRanges& keys, uint64_t date_ms, BarKind least) const {
   return std::ranges::any_of(bars_, [&](const Bar& bar) {
-    return bar.is_restored && bar.dates.contains(date_ms) &&
+    return bar.kind >= least && bar.dates.contains(date_ms) &&
            !intersection_of(keys, {bar.keys}).empty();
   });
 }
@@ -147,12 +148,13 @@ void GroupTime::export_to(pb::Slice& slice) const {
   DateSet forgotten = used_.through(horizon_ms());
   for (const Bar& bar : bars_) {
     if (!bar.keys.overlaps(keys)) continue;
-    if (!bar.is_restored) {
+    if (bar.kind == pb::DateSet::FORGOTTEN) {
       forgotten.add(bar.dates, max_intervals());
       continue;
     }
     pb::DateSet& restored = *slice.add_restored_dates();
     bar.dates.save(restored);
+    restored.set_bar_kind(bar.kind);
     restored.mutable_restore()->set_low(bar.keys.low);
     restored.mutable_restore()->set_high(bar.keys.high);
   }
@@ -175,7 +177,7 @@ void GroupTime::import_from(const pb::Slice& slice) {
   bar({slice.low(), slice.high()}, std::move(forgotten));
   for (const pb::DateSet& restored : slice.restored_dates()) {
     bar({restored.restore().low(), restored.restore().high()}, DateSet(restored, max_intervals()),
-        /*is_restored=*/true);
+        restored.bar_kind());
   }
 }
 
@@ -185,18 +187,18 @@ size_t GroupTime::max_intervals() const {
 
 // There are at most as many bars as a DateSet has intervals. Beyond that, two neighbouring bars are
 // merged, which bars more than is needed but never less.
-void GroupTime::bar(KeyRange keys, DateSet dates, bool is_restored) {
+void GroupTime::bar(KeyRange keys, DateSet dates, BarKind kind) {
   drop_old_bars();
   if (!dates.has_any_after(horizon_ms()) || planted(Bug::kBarNoDates)) return;
   RT_REACHED("time: dates ahead of the horizon were barred");
   for (Bar& same : bars_) {
-    if (is_restored && same.is_restored && same.keys == keys) {
+    if (kind != pb::DateSet::FORGOTTEN && same.kind == kind && same.keys == keys) {
       return same.dates.add(dates, max_intervals());
     }
   }
   const auto low_of = [](const Bar& bar) -> const std::string& { return bar.keys.low; };
   const auto place = std::ranges::upper_bound(bars_, keys.low, {}, low_of);
-  const auto added = bars_.insert(place, {std::move(keys), std::move(dates), is_restored});
+  const auto added = bars_.insert(place, {std::move(keys), std::move(dates), kind});
   if (bars_.size() <= max_intervals()) return;
   RT_REACHED("time: two bars became one");
   const auto left = added == bars_.begin() ? added : added - 1;
@@ -205,7 +207,7 @@ void GroupTime::bar(KeyRange keys, DateSet dates, bool is_restored) {
     left->keys.high = right.keys.high;
   }
   left->dates.add(right.dates, max_intervals());
-  left->is_restored |= right.is_restored;
+  left->kind = std::max(left->kind, right.kind);
   bars_.erase(left + 1);
 }
 

@@ -67,6 +67,8 @@
 // begin outside that range and change keys inside. So from the level kRestoreJobs, the date of a
 // caller's ID is noted by every group that has a part in the write, and a restore's bar is checked
 // at every key that the write names. Such a bar keeps its own range when keys move.
+// Keys that become a standby's lose their own writes. So their own used dates are barred too, and a
+// retry record with such a date is not believed.
 //
 // The invariants:
 //
@@ -93,6 +95,8 @@ namespace roamtree::group {
 
 class GroupTime {
  public:
+  using BarKind = pb::DateSet::BarKind;
+
   // The configuration is the group's own, and is read afresh at each use.
   explicit GroupTime(const pb::Config& config) : config_(config) {}
   GroupTime(const GroupTime&) = delete;
@@ -153,10 +157,15 @@ class GroupTime {
   void save_used(pb::DateSet& dates) const { used_.save(dates); }
   // Bars the dates that came with a backup, as the bytes of a pb::DateSet. A client gives them, so
   // those too far ahead for any ID are left out.
-  void bar_restored(KeyRange keys, const pb::DateSet& dates, bool is_for_all_steps);
-  bool has_bars() const { return !bars_.empty(); }
-  // Whether a bar that is for all steps has this date, and any of these keys.
-  bool is_restored(const KeyRanges& keys, uint64_t date_ms) const;
+  void bar_restored(KeyRange keys, const pb::DateSet& dates, BarKind kind);
+  void discard_writes(KeyRange keys) { bar(std::move(keys), used_, pb::DateSet::DISCARDED); }
+  // Whether a bar of at least this kind has the date, and any of the keys.
+  bool is_barred(const KeyRanges& keys, uint64_t date_ms, BarKind least) const;
+  // The same for all keys.
+  bool may_bar(uint64_t date_ms, BarKind least) const {
+    return std::ranges::any_of(
+        bars_, [&](const Bar& bar) { return bar.kind >= least && bar.dates.contains(date_ms); });
+  }
   // Drops the bars that the horizon has passed.
   void drop_old_bars();
 
@@ -179,12 +188,12 @@ class GroupTime {
   struct Bar {
     KeyRange keys;
     DateSet dates;
-    bool is_restored = false;
+    BarKind kind{};
   };
 
   DateSet dates_used_before_noting(const pb::Slice& records, uint64_t now_ms) const;
   size_t max_intervals() const;
-  void bar(KeyRange keys, DateSet dates, bool is_restored = false);
+  void bar(KeyRange keys, DateSet dates, BarKind kind = {});
 
   const pb::Config& config_;
   uint64_t now_ms_ = 0;

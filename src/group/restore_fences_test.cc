@@ -43,7 +43,7 @@ TEST(Fence, ARescueStopsAllEarlierOnesThoughTheGroupNeverHadAny) {
 class FencedJob : public testing::Test {
  protected:
   pb::Write write_of(pb::Write::Kind kind, uint64_t fence, const std::string& value = "") {
-    pb::Write write = caller_write(kind, value, ++serial_);
+    pb::Write write = caller_write(kind, value, ++serial_, now_ms);
     write.set_fence(fence);
     return write;
   }
@@ -76,6 +76,7 @@ class FencedJob : public testing::Test {
   TestGroup source{kFirstGroup};
   TestGroup target{GroupId{2}};
   pb::DateSet dates;
+  uint64_t now_ms = kStartMs;
 
  private:
   uint64_t serial_ = 0;
@@ -99,6 +100,7 @@ TEST_F(FencedJob, StopsEarlierRunsOnItsKeysAlsoAfterItsEndAndAMove) {
 TEST_F(FencedJob, OfAStandbyRefusesEveryOtherWriteThatNamesItsKeys) {
   dates.mutable_restore()->set_is_exclusive(true);
   bar(source, 10);
+  now_ms += 1000;
   source.move({"c", "x"}, target);
   EXPECT_FALSE(source->fences().lists_any());
   EXPECT_EQ(put(target, "m", 0), pb::Reply::STANDBY);
@@ -108,6 +110,19 @@ TEST_F(FencedJob, OfAStandbyRefusesEveryOtherWriteThatNamesItsKeys) {
   EXPECT_EQ(put(target, "m", 10), pb::Reply::DONE);
   bar(target, 10, /*releases=*/true);
   EXPECT_EQ(put(target, "m", 0), pb::Reply::DONE);
+}
+
+TEST_F(FencedJob, OfAStandbyConfirmsNoWriteThatItHasDiscarded) {
+  const pb::Write sale = write_of(pb::Write::INSERT, 0);
+  for (const char* key : {"d", "m"}) source.write(key, sale);
+  dates.mutable_restore()->set_is_exclusive(true);
+  source.clock_ms = now_ms += 1000;
+  bar(source, 10);
+  source.clock_ms = now_ms += 1000;
+  EXPECT_EQ(bar(source, 10, /*releases=*/true), pb::Reply::DONE);
+  source.move({"c", "x"}, target);
+  EXPECT_EQ(target.write("d", sale).status, pb::Reply::DONE);
+  EXPECT_EQ(target.write("m", sale).status, pb::Reply::ID_TOO_OLD);
 }
 
 TEST_F(FencedJob, NotesWhatItsLoadsHaveStoredAsFewRanges) {

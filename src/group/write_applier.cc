@@ -117,9 +117,12 @@ void WriteApplier::apply_bar(const LoggedWrite& write, const KeyRange& branch) {
   const auto dates = parsed<pb::DateSet>(write.value);
   const pb::Restore& restore = dates.restore();
   if (level_ >= kRestoreJobs && dates.has_restore() && is_below(restore.low(), restore.high())) {
-    time_.bar_restored({restore.low(), restore.high()}, dates, /*is_for_all_steps=*/true);
+    time_.bar_restored({restore.low(), restore.high()}, dates, pb::DateSet::RESTORED);
+    if (restore.is_exclusive() && !restore.finished() && !fences_.excludes({branch})) {
+      time_.discard_writes({restore.low(), restore.high()});
+    }
   } else {
-    time_.bar_restored({std::string(write.key), branch.high}, dates, /*is_for_all_steps=*/false);
+    time_.bar_restored({std::string(write.key), branch.high}, dates, pb::DateSet::FORGOTTEN);
   }
   if (level_ >= kCarefulLoads && (restore.job() == 0 || restore.finished())) {
     note_restore(write.value, unfinished_restores_);
@@ -257,6 +260,11 @@ WriteApplier::IdCheck WriteApplier::check_request_id(const LoggedWrite& write,
       return IdCheck::kNodeMissing;
     case RetryRecords::Lookup::kFound:
       apply_result.status = status_of(apply_result.result);
+      if (write.has_caller_id() &&
+          time_.is_barred(write.keys_touched(), request_date_ms(write), pb::DateSet::DISCARDED)) {
+        apply_result.status = pb::Reply::ID_TOO_OLD;
+        apply_result.result.Clear();
+      }
       return IdCheck::kAnswered;
     case RetryRecords::Lookup::kIdReused:
       apply_result.status = pb::Reply::ID_REUSED;
@@ -296,7 +304,8 @@ WriteApplier::IdCheck WriteApplier::check_request_id(const LoggedWrite& write,
 
 bool WriteApplier::is_kept_out(const LoggedWrite& write, uint64_t date_ms,
                                ApplyResult& apply_result) const {
-  if (write.fence == 0 && !fences_.lists_any() && (date_ms == 0 || !time_.has_bars())) return false;
+  if (write.fence == 0 && !fences_.lists_any() && !time_.may_bar(date_ms, pb::DateSet::RESTORED))
+    return false;
   const auto refuse = [&](pb::Reply::Status status) {
     apply_result.status = status;
     return true;
@@ -316,7 +325,8 @@ bool WriteApplier::is_kept_out(const LoggedWrite& write, uint64_t date_ms,
   if (write.fence != 0 && !fences_.admits_write(write.fence, keys, era)) {
     return refuse(pb::Reply::ID_REUSED);
   }
-  if (date_ms != 0 && time_.is_restored(keys, date_ms)) return refuse(pb::Reply::ID_TOO_OLD);
+  if (date_ms != 0 && time_.is_barred(keys, date_ms, pb::DateSet::RESTORED))
+    return refuse(pb::Reply::ID_TOO_OLD);
   return false;
 }
 

@@ -83,6 +83,8 @@ std::vector<Obstacle> diagnose(const replica::Replica& replica, replica::LogInde
   const bool stops_all_writes = !obstacles.empty();
   for (const auto& [keys, end_ms] : group_of(replica).time().bars_on(to_unix_ms(cluster_time))) {
     if (stops_all_writes || !owned_branches.overlaps(keys)) continue;
+    // A standby bars dates all the time, and takes no caller's write anyway.
+    if (group_of(replica).fences().excludes({keys})) continue;
     const auto range = keys == KeyRange{} ? std::nullopt : std::optional(keys);
     obstacles.push_back({pb::Outage::DATE_BARRED, range, /*reads=*/false, /*writes=*/true, end_ms});
   }

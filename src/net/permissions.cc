@@ -48,7 +48,7 @@ constexpr Permission kPermissions[] = {
     {kReadWrite, "RestoreRecord", "jobs ended last_fence"},
     {kReadWrite, "RestoreJob", "series number time_ms low high next_number fence replaces"},
     {kReadWrite, "RestoreJob", "rollbacks phase id is_exclusive cluster next_time_ms at_ms"},
-    {kReadWrite, "RestoreJob", "used_dates fed_ms"},
+    {kReadWrite, "RestoreJob", "fed_ms"},
     {kReadWrite, "RestoreJob.Phase", "FOLLOWING TAKING_OVER RESTORING ENDING"},
     {kServer, "ControlMessage", "mark_answer"},
     {kServer, "ControlMessage", "topology_notice"},

@@ -1,0 +1,56 @@
+#include "cli/restore_guard.h"
+
+#include "admin/ownership_check.h"
+#include "cli/job_owner.h"
+
+namespace roamtree::cli {
+
+RestoreGuard::RestoreGuard(Client& client, KeyRange range, Against against)
+    : client_(client),
+      record_(JobOwner(client).record()),
+      range_(std::move(range)),
+      against_(against),
+      fence_at_start_(record_.last_fence()) {
+  judge();
+}
+
+void RestoreGuard::check() {
+  record_ = JobOwner(client_).record();
+  judge();
+}
+
+void RestoreGuard::judge() const {
+  const auto counts = [&](const pb::RestoreJob& job) {
+    return range_.overlaps(backup::keys_of(job)) &&
+           (job.is_exclusive() || against_ == Against::kEveryRestore);
+  };
+  for (const pb::RestoreJob& job : record_.jobs()) {
+    if (!counts(job)) continue;
+    const std::string keys = admin::in_words(backup::keys_of(job));
+    if (job.phase() == pb::RestoreJob::FOLLOWING) {
+      throw bad_input(
+          "The cluster is a standby for the keys {}, so it may hold parts of two instants; copy "
+          "its folder, or back up the cluster that it follows.",
+          keys);
+    }
+    throw bad_input(
+        "A restore of the keys {} is unfinished, so a backup would lack rows; let it finish, or "
+        "run it again, and then back up.",
+        keys);
+  }
+  for (const pb::RestoreJob& job : record_.ended()) {
+    if (counts(job) && job.fence() > fence_at_start_) {
+      throw bad_input("Some keys were restored during this backup; run it again.");
+    }
+  }
+}
+
+std::vector<uint64_t> RestoreGuard::instants_needed(uint64_t series) const {
+  std::vector<uint64_t> needed;
+  for (const pb::RestoreJob& job : record_.jobs()) {
+    if (job.series() == series) needed.push_back(job.next_number());
+  }
+  return needed;
+}
+
+}  // namespace roamtree::cli
