@@ -100,6 +100,7 @@ void Capture::find_used_dates() {
 void Capture::reach_instant() {
   RT_REACHED("backup: an instant was reached");
   const std::shared_ptr<Attempt> attempt = std::move(attempt_);
+  progress_.attempt_of_instant = progress_.attempts;
   const client::TakenMark& mark = attempt->instant.mark();
   store_changes(mark.number);
   reader_.set_last_instant({mark.number, mark.run});

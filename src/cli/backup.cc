@@ -9,6 +9,7 @@
 #include "cli/draft_file.h"
 #include "cli/failure.h"
 #include "cli/records.h"
+#include "cli/restore_guard.h"
 #include "cli/row_text.h"
 #include "client/request_dates.h"
 
@@ -67,8 +68,8 @@ KeyRange BackupRequest::range() const {
       "--from is not below --to, so the range is empty; give the lesser key to --from.");
 }
 
-pb::DateSet ask_for_dates(Client& client) {
-  const Result result = RequestDates::find_used(client);
+pb::DateSet ask_for_dates(Client& client, const KeyRange& keys) {
+  const Result result = RequestDates::find_used(client, keys);
   if (!result.ok()) throw Failure(result.outcome, result.message);
   pb::DateSet found;
   found.ParseFromString(result.value.value_or(""));
@@ -79,6 +80,7 @@ void back_up(const ClientOptions& options, const NewBackupRequest& request) {
   const KeyRange range = request.range();
   const bool is_to_file = !request.follow && request.path != "-";
   const auto file = is_to_file ? std::make_unique<DraftFile>(request.path) : nullptr;
+  if (is_to_file) file->require_no_rival();
   CaptureRunner runner(options);
   if (request.follow) {
     require_instants(runner);
@@ -86,8 +88,14 @@ void back_up(const ClientOptions& options, const NewBackupRequest& request) {
   }
   const auto sink = [&](std::string_view bytes) { is_to_file ? file->write(bytes) : print(bytes); };
   const bool is_plain = request.plain_scan || !runner.is_supported();
+  // A plain scan promises no instant, so it may be asked for if it replaces nothing.
+  std::optional<RestoreGuard> guard;
+  if (!request.plain_scan || (is_to_file && std::filesystem::is_regular_file(request.path))) {
+    guard.emplace(runner.client(), range, RestoreGuard::Against::kEveryRestore);
+  }
   const std::string summary = is_plain ? write_plain_scan(runner.client(), range, sink)
                                        : write_instant(runner, range, sink);
+  if (guard) guard->check();
   is_to_file ? file->commit() : flush_output();
   // Not on standard output, which the path may lead to.
   if (is_to_file) print_aside(summary);
@@ -101,7 +109,9 @@ void dump_one_instant(const ClientOptions& options, const KeyRange& range) {
   {
     CaptureRunner runner(options);
     require_instants(runner);
+    RestoreGuard guard(runner.client(), range, RestoreGuard::Against::kEveryRestore);
     write_instant(runner, range, [&](std::string_view bytes) { spool << bytes; });
+    guard.check();
   }
   CheckedBackup copy(std::move(spool));
   // Only its own group can tell that a hold has ended, and the instant's time is group 0's.

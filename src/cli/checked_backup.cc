@@ -18,6 +18,7 @@ CheckedBackup::CheckedBackup(std::vector<std::string> paths, bool shows_progress
   for (size_t file = 0; file < names_.size(); file++) {
     if (!from_stdin) open(file);
     if (!from_stdin && std::filesystem::is_regular_file(names_[file])) {
+      if (file == 0) lock_ = hold_file(names_[file]);
       check(file_, nullptr, progress.get());
       continue;
     }
@@ -71,8 +72,8 @@ bool CheckedBackup::follows(const pb::BackupHeader& next) const {
          next.has_since_ms() && next.since_ms() == instant_.time_ms();
 }
 
-KeyRange CheckedBackup::clip(const KeyRange& wanted) const {
-  const KeyRange saved{header_.low(), header_.high()};
+KeyRange clip(const pb::BackupHeader& header, const KeyRange& wanted) {
+  const KeyRange saved{header.low(), header.high()};
   if (saved.overlaps(wanted)) {
     return {std::max(wanted.low, saved.low), std::string(lower_high(wanted.high, saved.high))};
   }

@@ -8,10 +8,14 @@
 
 #include "backup/overlay.h"
 #include "cli/backup_file.h"
+#include "cli/file_lock.h"
 #include "cli/load.h"
 #include "cli/terminal.h"
 
 namespace roamtree::cli {
+
+// The part of `wanted` that was backed up. Throws a Failure if there is none.
+KeyRange clip(const pb::BackupHeader& header, const KeyRange& wanted);
 
 class CheckedBackup {
  public:
@@ -31,8 +35,6 @@ class CheckedBackup {
   // Tells this backup from all others. For an instant, it is the sum of its series and its number.
   uint64_t id() const { return id_; }
 
-  // The part of `wanted` that was backed up. Throws a Failure if there is none.
-  KeyRange clip(const KeyRange& wanted) const;
   RowSource rows(const KeyRange& range);
   // Visits, in order, each key of the range that the index or the backup holds. The row of
   // whichever does not hold it is null.
@@ -54,6 +56,8 @@ class CheckedBackup {
   std::string load(size_t patch);
 
   std::vector<std::string> names_;
+  // On the first file, so that no follower removes these.
+  net::Descriptor lock_;
   // One file is open at a time.
   std::fstream file_;
   size_t open_file_ = 0;

@@ -22,6 +22,8 @@ class DraftFile {
   DraftFile(const DraftFile&) = delete;
   ~DraftFile();
 
+  // Throws if another process is writing the path. It might finish last, with older rows.
+  void require_no_rival();
   void write(std::string_view bytes) const;
   void let_all_read() const;
   void commit() { commit_as(path_); }
@@ -35,6 +37,7 @@ class DraftFile {
   // Empty if there is none to remove.
   std::filesystem::path draft_;
   net::Descriptor file_;
+  net::Descriptor lock_;
 };
 
 }  // namespace roamtree::cli

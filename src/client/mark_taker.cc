@@ -19,6 +19,13 @@ bool lacks(const pb::MarkAnswer& answer, MarkId earlier) {
   return earlier.run != 0 ? !answer.has_earlier() : answer.record().last_counted() < earlier.number;
 }
 
+std::function<void(std::string)> failure_of_change(Client::Callback done, bool changes) {
+  return [done = std::move(done), changes](std::string problem) {
+    done({.outcome = changes ? Outcome::kUnknown : Outcome::kRefused,
+          .message = std::move(problem)});
+  };
+}
+
 }  // namespace
 
 MarkTaker::Call& MarkTaker::ask_about(MarkId earlier, Duration timeout) {
@@ -69,10 +76,21 @@ void MarkTaker::change_standby(pb::StandbyChange change, Duration timeout, Clien
     done({.outcome = Outcome::kDone, .value = found.empty() ? std::nullopt : std::optional(found)});
     return true;
   };
-  call.fail = [done = std::move(done), changes](std::string problem) {
-    done({.outcome = changes ? Outcome::kUnknown : Outcome::kRefused,
-          .message = std::move(problem)});
+  call.fail = failure_of_change(std::move(done), changes);
+}
+
+void MarkTaker::change_restores(pb::RestoreChange change, Duration timeout, Client::Callback done) {
+  Call& call = calls_[random_.nonzero()] = {.deadline = clock_.now() + timeout};
+  const bool changes = serialize(change.from()) != serialize(change.to());
+  if (changes) *call.query.mutable_restore_change() = std::move(change);
+  call.take = [done, changes](const pb::MarkRecord& record, const pb::MarkQuery& query) {
+    if (changes && serialize(record.restores()) == serialize(query.restore_change().from())) {
+      return false;
+    }
+    done({.outcome = Outcome::kDone, .value = serialize(record)});
+    return true;
   };
+  call.fail = failure_of_change(std::move(done), changes);
 }
 
 void MarkTaker::receive(PeerId from, const pb::MarkAnswer& answer) {

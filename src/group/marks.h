@@ -13,6 +13,7 @@
 #include <cstdint>
 
 #include "base/ids.h"
+#include "group/restore_record.h"
 #include "proto/group.pb.h"
 
 namespace roamtree::group {
@@ -43,7 +44,7 @@ class Marks {
     const pb::Directory& directory;
   };
   void apply(const pb::MarkStep& step, const Circumstances& circumstances);
-  bool applies(const pb::StandbyChange& change) const;
+  void drop_restores(Era rescue) { group::drop_restores(rescue, *state_.mutable_record()); }
   void end_standby() {
     if (record().has_standby()) state_.mutable_record()->clear_standby();
   }
