@@ -83,7 +83,8 @@ void MarkTaker::change_restores(pb::RestoreChange change, Duration timeout, Clie
   Call& call = calls_[random_.nonzero()] = {.deadline = clock_.now() + timeout};
   const bool changes = serialize(change.from()) != serialize(change.to());
   if (changes) *call.query.mutable_restore_change() = std::move(change);
-  call.take = [done, changes](const pb::MarkRecord& record, const pb::MarkQuery& query) {
+  call.take = [done, changes](const pb::MarkAnswer& answer, const pb::MarkQuery& query) {
+    const pb::MarkRecord& record = answer.record();
     if (changes && serialize(record.restores()) == serialize(query.restore_change().from())) {
       return false;
     }
@@ -100,7 +101,8 @@ void MarkTaker::receive(PeerId from, const pb::MarkAnswer& answer) {
   Call& call = found->second;
   call.is_unanswered = false;
   call.lagging_groups.assign(answer.lagging_groups().begin(), answer.lagging_groups().end());
-  const bool is_first = !call.query.has_wanted_after() && !call.query.has_standby_change();
+  const bool is_first = !call.query.has_wanted_after() && !call.query.has_standby_change() &&
+                        !call.query.has_restore_change();
   call.send_at = std::min(call.send_at, clock_.now() + (is_first ? 0s : kPollInterval));
   if (call.take(answer, call.query)) calls_.erase(found);
 }
