@@ -24,3 +24,9 @@ See above. A secret *seed* was the first idea. It hides nothing, since each dige
 ## What is left
 
 Offsets show the sizes of others' watched changes, which the manual now says.
+
+## A story that passed by luck
+
+The secret's bytes shifted the simulator's timing, and `Outage.WithACauseThatNobodyForesawIsNarrowedToItsKeys` failed: the write that it expects to wait was done within 200 ms.
+It assumed that a racing clock cannot be anchored. By reading, each anchor makes that vote right for a moment. The story now keeps the member from answering, and asserts the same.
+Its later check of a refusal's message still fails with 3 of 40 other seeds, as it did with 2 of 36 on 0.7.0. That was not traced.

@@ -232,7 +232,7 @@ TEST(Outage, OfAGroupWithNoRoomForRetryRecordsEndsWhenTheyAreDropped) {
   EXPECT_TRUE(cluster.status().healthy());
 }
 
-// Nothing looks for this cause. A member's clock runs far faster than it can be anchored, so a
+// Nothing looks for this cause. A member's clock races ahead and cannot be anchored, so a
 // write to a hold that has ended by that clock waits for the group's time to get there.
 TEST(Outage, WithACauseThatNobodyForesawIsNarrowedToItsKeys) {
   Cluster cluster(eager_to_mirror());
@@ -244,7 +244,13 @@ TEST(Outage, WithACauseThatNobodyForesawIsNarrowedToItsKeys) {
   cluster.wait(10s);
   ASSERT_TRUE(writer.put("seat", std::string(150, 'v'), {.ttl = 8s}).ok());
   SimulatedServer& home = cluster.home_of("seat");
-  MachineClock& racing = cluster.servers()[&home == &cluster.servers()[2] ? 1 : 2].host().clock();
+  Host& member = cluster.servers()[&home == &cluster.servers()[2] ? 1 : 2].host();
+  // Each anchor would make its vote right for a moment, in which the write might rightly pass.
+  Trap& answers = cluster.intercept([&](const Message& one) {
+    return one.from == member.address() && one.replication().raft().has_append_reply();
+  });
+  cluster.world().scheduler.after(8s, [&answers] { answers.disarm(); });
+  MachineClock& racing = member.clock();
   for (Duration at{}; at < 8s; at += 200us) {
     cluster.world().scheduler.after(at, [&racing] { racing.skip(8s); });
   }
