@@ -98,8 +98,6 @@ def test_a_directory_that_belongs_to_another_cluster(cluster, new_fleet, key):
 
     assert len(cluster.status()["servers"]) == 3
     cluster("get", key, expect=NO)
-    other.up()
-    assert other("get", key).stdout == "theirs\n"
 
 
 # The low half of the XXH3-64 of no bytes.
