@@ -7,7 +7,7 @@ import subprocess
 import time
 
 import pytest
-from harness import (BAD_INPUT, NO, PATIENTLY, ROAMTREE, TIMEOUT_S, UNKNOWN, assert_one_sentence, lines,
+from harness import (BAD_INPUT, DONE, NO, PATIENTLY, ROAMTREE, TIMEOUT_S, UNKNOWN, assert_one_sentence, lines,
                      pause_when, request_id, wait_until)
 from instants import following
 from test_python import roamtree as package
@@ -178,6 +178,17 @@ def test_a_restored_range_bars_exactly_the_writes_that_name_its_keys(new_cluster
         assert cluster("get", "event7/sold", *PATIENTLY).stdout == "1\n"
         cluster("insert", "event8/seat", "sold", *same_id)
         cluster("atomic", "-", "--request-id", request_id(), *PATIENTLY, stdin=steps)
+
+
+def test_restores_of_different_keys_do_not_stop_each_other(new_cluster, tmp_path):
+    old, new, rows = new_cluster(), new_cluster(), lines((key, b"v") for key, _ in MANY)
+    old("load", "-", *PATIENTLY, stdin=rows)
+    old("backup", tmp_path / "backup", *PATIENTLY)
+    with contextlib.ExitStack() as stack:
+        jobs = [stack.enter_context(restoring(new, tmp_path / "backup", "--from", f"{low:05}", "--to", f"{low + 500:05}"))
+                for low in range(0, len(MANY), 500)]
+        assert {job.wait(TIMEOUT_S) for job in jobs} == {DONE}
+    assert new("dump", *PATIENTLY).stdout == rows
 
 
 def test_only_absent_works_below_level_4(new_cluster, tmp_path):

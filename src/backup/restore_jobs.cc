@@ -13,9 +13,9 @@ using Mode = RestoreWish::Mode;
 using Purpose = RestoreWish::Purpose;
 using Verdict = RestorePlan::Verdict;
 
-// The first allows for one backup that is restored in many parts at once.
+// These allow for one backup that is restored in many parts at once.
 constexpr int kMostOpenJobs = 64;
-constexpr int kMostEndedJobs = 32;
+constexpr int kMostEndedJobs = 64;
 
 struct Judgement {
   Verdict verdict;

@@ -25,7 +25,8 @@ void RestoreGuard::judge() const {
            (job.is_exclusive() || against_ == Against::kEveryRestore);
   };
   for (const pb::RestoreJob& job : record_.jobs()) {
-    if (!counts(job)) continue;
+    const bool was_whole = job.phase() == pb::RestoreJob::ENDING && job.fence() <= fence_at_start_;
+    if (!counts(job) || was_whole) continue;
     const std::string keys = admin::in_words(backup::keys_of(job));
     if (job.phase() == pb::RestoreJob::FOLLOWING) {
       throw bad_input(

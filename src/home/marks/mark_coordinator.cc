@@ -26,7 +26,7 @@ constexpr Duration kRepeatInterval = 100ms;
 // It has four keys.
 constexpr size_t kMostStandbyChangeBytes = 5 * kMaxKeyBytes;
 // Enough for as many jobs as backup/restore_jobs.cc allows.
-constexpr size_t kMostRestoreChangeBytes = 100 * kMostStandbyChangeBytes;
+constexpr size_t kMostRestoreChangeBytes = 120 * kMostStandbyChangeBytes;
 // Any more are dropped, and their clients ask again.
 const Bound kMostQueries{"queries about marks", 4096, /*least=*/1};
 

@@ -1,4 +1,4 @@
-# A retry was told done for a sale that going back had discarded
+# R26: a retry was told done for a sale that going back had discarded
 
 When keys become a standby's, their own used dates are barred, and that bar wins over a retry record.
 
