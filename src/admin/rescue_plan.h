@@ -46,6 +46,10 @@ inline constexpr const char* kWarningOnFinishing =
 no owner would begin again, empty.
 Nothing has changed. To finish it, run this again with --accept-data-loss.)";
 
+inline constexpr const char* kNoticeOfRevival =
+    "The revived groups may lack their latest writes, and each has ONE copy until it has more "
+    "machines.";
+
 inline constexpr const char* kClocksDisagree =
     "The clocks of this machine and of the servers disagree by over 10 s, and a rescue is "
     "dated by them; correct those that are wrong, and run this again.";

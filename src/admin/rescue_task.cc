@@ -49,6 +49,8 @@ class RescueTask final : public AdminTask {
       return warn(fmt::format(kWarning, plan_.describe_revivals()));
     }
     if (!request_.accept_data_loss) return warn(kWarningOnFinishing);
+    // A later run cannot tell that a group which has been settled was revived.
+    if (plan_.revives_any()) announce(kNoticeOfRevival + remind_of_lost_servers());
     if (!settlements_) freeze(status);
     if (settlements_) settle(status);
   }
@@ -260,10 +262,12 @@ class RescueTask final : public AdminTask {
 
   // Requests leave at the end of the turn, so this comes before those that were just made.
   void announce_losses() {
-    if (!request_.accept_data_loss || !request_.announce) return;
-    for (const std::string& line : plan_.losses()) {
-      if (announced_.insert(line).second) request_.announce(line);
-    }
+    if (!request_.accept_data_loss) return;
+    for (const std::string& line : plan_.losses()) announce(line);
+  }
+
+  void announce(const std::string& line) {
+    if (request_.announce && announced_.insert(line).second) request_.announce(line);
   }
 
   void freeze(const ClusterStatus& status) {
@@ -340,14 +344,19 @@ class RescueTask final : public AdminTask {
       *step_for(group.id, group.leader).mutable_settle() = settlement->second;
     }
     if (!settlements_->empty()) return;
-    if (!plan_.revives_any()) {
-      return finish(Outcome::kDone, "Every key has one owner again." + plan_.describe_losses());
+    // An earlier run, which was cut short, may have revived some.
+    const auto revived = std::ranges::count_if(frozen_, [&](const auto& entry) {
+      return entry.second.state().revived() || plan_.survivors.contains(entry.first) ||
+             plan_.salvages.contains(entry.first);
+    });
+    if (revived == 0) {
+      return finish(Outcome::kDone, "Every key has one owner again." + plan_.describe_losses() +
+                                        remind_of_lost_servers());
     }
     finish(Outcome::kDone,
            fmt::format("Revived {} groups, which may lack their latest writes. Each has ONE copy "
                        "until it has {} more machines: add them now.{}{}",
-                       plan_.survivors.size() + plan_.salvages.size(),
-                       status.replicas == balance::kUsualReplicas ? "two" : "four",
+                       revived, status.replicas == balance::kUsualReplicas ? "two" : "four",
                        plan_.describe_losses(), remind_of_lost_servers()));
   }
 

@@ -316,6 +316,20 @@ TEST(Rescue, NamesLostKeysBeforeItGivesThemANewOwner) {
   EXPECT_THAT(story.rescue().message, HasSubstr(R"(LOST: all keys from "m" to "p".)"));
 }
 
+TEST(Rescue, BothARunThatIsCutShortAndItsRepeatGiveTheWarnings) {
+  Disaster story(3);
+  story.lose_all_but(story.last_member_of(kFirstGroup), kFirstGroup);
+  Trap& settling = story.cluster.intercept(
+      [](const Message& message) { return message.control().rescue().has_settle(); });
+  ASSERT_EQ(story.rescue().outcome, Outcome::kUnknown);
+  settling.disarm();
+  for (const std::string& said : {std::string(story.announced), story.rescue().message}) {
+    for (const char* warning : {"may lack their latest writes", "ONE copy", "stopped until"}) {
+      EXPECT_THAT(said, HasSubstr(warning));
+    }
+  }
+}
+
 TEST(Rescue, KeysThatTheLastCopyNeverReceivedAreReportedAndCanBeWrittenAgain) {
   Disaster story(6);
   const GroupId target = story.stranger_to(kFirstGroup);
