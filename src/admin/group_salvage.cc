@@ -15,6 +15,11 @@ namespace {
 
 using LogEnd = ClusterStatus::LogEnd;
 
+// No quarantined copy has this slot.
+constexpr uint32_t kSlotOfSoundReplica = UINT32_MAX;
+// An older program never says which keys its sound replica holds. A trial then counts on none.
+constexpr Duration kWaitForSoundReplica = 2s;
+
 LogEnd end_at(const pb::SalvagedPosition& position) { return {position.term(), position.index()}; }
 
 void set_position(LogEnd position, pb::SalvagedPosition& into) {
@@ -96,6 +101,9 @@ void GroupSalvage::surveyed(const ClusterStatus::Group& group) {
 }
 
 bool GroupSalvage::receive(PeerId from, const pb::SalvageAnswer& answer) {
+  if (answer.slot() == kSlotOfSoundReplica && !answer.busy()) {
+    keys_of_sound_replica_ = routing::to_ranges(answer.sound());
+  }
   const auto copy = std::ranges::find_if(copies_, [&](const Copy& each) {
     return server_id(each.listed.server) == from && each.listed.slot == answer.slot();
   });
@@ -112,7 +120,9 @@ bool GroupSalvage::receive(PeerId from, const pb::SalvageAnswer& answer) {
   pb::SalvageAnswer description = answer;
   description.clear_rows();
   description.clear_entries();
+  description.clear_reply();
   if (copy->answer && serialize(*copy->answer) == serialize(description)) {
+    if (answer.has_reply() && have_all_answered()) pass_on(answer.reply());
     // Requests are repeated at every survey, and only the first answer to each may lead to more.
     if ((!answer.has_rows() && answer.entries().empty()) || !have_all_answered()) return false;
     if (const auto next = next_entries()) {
@@ -166,8 +176,12 @@ std::vector<const GroupSalvage::Copy*> GroupSalvage::ranking() const {
   std::ranges::stable_sort(ranked, std::greater(), [&](const Copy* copy) {
     // A copy that ends beyond the path is on a branch that was never committed.
     const bool is_astray = path && copy->usable_end() > path->end();
-    return std::tuple(!is_astray, copy->usable_end(), !copy->answer->may_hold_old_nodes(),
-                      copy->answer->nodes_add_up());
+    // The later its checkpoint, the fewer writes it had to guess at.
+    const LogEnd checkpoint = checkpoint_of(*copy->answer).value_or(LogEnd{});
+    return std::tuple(!is_astray, copy->usable_end(), !copy->has_holes(),
+                      copy->has_holes() ? checkpoint : LogEnd{},
+                      !copy->answer->may_hold_old_nodes(), copy->answer->nodes_add_up(),
+                      copy->answer->doubtful().empty());
   });
   return ranked;
 }
@@ -175,17 +189,86 @@ std::vector<const GroupSalvage::Copy*> GroupSalvage::ranking() const {
 void GroupSalvage::take_next_step() {
   if (!have_all_answered()) return;
   if (const auto next = next_entries()) return ask_for_entries(*next->first, next->second);
+  if (const auto next = next_question()) {
+    *request_to(*next->first).mutable_ask() = next->second;
+    return;
+  }
+  const bool leaves_out_replica = is_trial_ && !listed_.best_copy.empty() && group_ != kTopGroup;
+  if (leaves_out_replica && awaits_sound_replica()) return;
   if (const std::vector<const Copy*> ranked = ranking(); ranked.empty()) {
     begin_again();
   } else {
     complete(ranked);
   }
-  if (!is_trial_) return;
-  is_done_ = true;
-  if (listed_.best_copy.empty() || group_ == kTopGroup) return;
-  source_ = "from damaged copies, and an older sound one on " + listed_.best_copy +
-            foresee_missing_entries();
-  lost_.clear();
+  if (is_trial_) is_done_ = true;
+  if (leaves_out_replica) foresee_use_of_sound_replica();
+}
+
+bool GroupSalvage::awaits_sound_replica() {
+  if (keys_of_sound_replica_) return false;
+  request_to(listed_.best_copy, kSlotOfSoundReplica).mutable_examine_replica();
+  if (!sound_replica_asked_) sound_replica_asked_ = context_.clock.now();
+  return context_.clock.now() < *sound_replica_asked_ + kWaitForSoundReplica;
+}
+
+void GroupSalvage::foresee_use_of_sound_replica() {
+  const std::string missing = foresee_missing_entries();
+  source_ = "from damaged copies, and an older sound one on " + listed_.best_copy + missing;
+  const KeyRanges held = keys_of_sound_replica_.value_or(KeyRanges{});
+  lost_ = difference_of(lost_, held);
+  behind_ = missing.empty() ? KeyRanges{} : union_of(behind_, held);
+}
+
+// A donor may know more once it has taken entries, or once there are more copies to mend it. So it
+// then has another name, and is asked again.
+uint64_t GroupSalvage::name_of(const Copy& copy) const {
+  return raw(
+      server_id(fmt::format("{} {} {} {} {}", copy.listed.server, copy.listed.slot,
+                            copy.usable_end().term, copy.usable_end().index, copies_.size())));
+}
+
+std::optional<std::pair<const GroupSalvage::Copy*, pb::MendingQuestion>>
+GroupSalvage::next_question() const {
+  std::vector<const Copy*> askers = ranking();
+  const std::optional<LogPath> path = choose_path();
+  if (!path || askers.empty() || askers.front()->answer->nodes_add_up()) return std::nullopt;
+  // Only copies of one history can mend each other.
+  std::erase_if(askers, [&](const Copy* copy) {
+    const std::optional<LogEnd> checkpoint = checkpoint_of(*copy->answer);
+    return copy->answer->questions().empty() || !checkpoint || !path->passes(*checkpoint);
+  });
+  // This order must not change as the copies are mended.
+  std::ranges::sort(
+      askers, {}, [](const Copy* copy) { return std::pair(*checkpoint_of(*copy->answer), copy); });
+  std::vector<const Copy*> donors(askers.rbegin(), askers.rend());
+  std::ranges::stable_sort(donors, {},
+                           [](const Copy* copy) { return copy->answer->may_hold_old_nodes(); });
+
+  for (const auto topic : {pb::MendingQuestion::VERSIONS, pb::MendingQuestion::ROWS}) {
+    for (const Copy* asker : askers) {
+      if (asker->answer->nodes_add_up()) continue;
+      const auto& questions = asker->answer->questions();
+      for (const Copy* donor : donors) {
+        const auto found = std::ranges::find_if(questions, [&](const pb::MendingQuestion& each) {
+          return each.topic() == topic && (each.donor() == name_of(*donor) || each.donor() == 0);
+        });
+        if (donor == asker || found == questions.end() || found->is_settled()) continue;
+        pb::MendingQuestion question = *found;
+        question.set_asker(name_of(*asker));
+        question.set_donor(name_of(*donor));
+        return std::pair(donor, question);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+void GroupSalvage::pass_on(const pb::MendingReply& reply) {
+  const auto next = next_entries() ? std::nullopt : next_question();
+  if (!next || serialize(next->second) != serialize(reply.question())) return;
+  for (const Copy& copy : copies_) {
+    if (name_of(copy) == reply.question().asker()) *request_to(copy).mutable_mend() = reply;
+  }
 }
 
 // One copy at the end is enough if it is whole. Otherwise the others may have better rows.
@@ -256,7 +339,7 @@ void GroupSalvage::note_rows_from(const Copy& copy, const KeyRanges& keys) {
 }
 
 void GroupSalvage::forget_losses() {
-  lost_ = not_current_ = unchecked_ = doubtful_ = {};
+  lost_ = not_current_ = behind_ = unchecked_ = doubtful_ = {};
   judged_base_.reset();
 }
 
@@ -265,10 +348,12 @@ void GroupSalvage::complete(const std::vector<const Copy*>& ranked) {
   if (!may_install_on(base.listed.server)) return;
   is_installing_ = false;
   source_ = fmt::format("on {}, from a damaged copy", base.listed.server);
+  lost_ = routing::to_ranges(base.answer->lost());
+  behind_.clear();
   if (const ClusterStatus::LogEnd end = listed_.quarantined_end(); base.usable_end() < end) {
     source_ += " that LACKS THE WRITES in " + entries_between(base.usable_end(), end);
+    behind_ = union_of(lost_, routing::to_ranges(base.answer->sound()));
   }
-  lost_ = routing::to_ranges(base.answer->lost());
   if (std::exchange(judged_base_, base.listed) != base.listed) {
     not_current_ = lost_;
     unchecked_ = doubtful_ = {};

@@ -4,11 +4,15 @@
 //   2. Examine. Each server repairs its copy in memory, applies the entries in its log, and says
 //      which keys it has lost and which entries it holds. The best log that can be put together
 //      from those is chosen (admin/log_history.h), and the copies take what they lack of it from
-//      each other. One that reaches its end is the base.
-//   3. Fill. Rows that the base has lost are carried over from the best copy that has them.
-//   4. Install. The base becomes the group's only replica, revived and frozen in the new era.
+//      each other.
+//   3. Mend. The copies make their checkpoints whole from each other (control/mending.h), the
+//      earliest first, and apply their entries again. The best that reaches the end is the base.
+//   4. Fill. Rows that the base still lacks are carried over from the best copy that has them,
+//      though it be behind.
+//   5. Install. The base becomes the group's only replica, revived and frozen in the new era.
 //
-// A trial run only examines. Every request is repeated until a survey or an answer shows its
+// A trial run takes only steps 2 and 3, which change no file.
+// Every request is repeated until a survey or an answer shows its
 // effect. A group with no usable copy begins again with no keys. See journal/damage.md.
 //
 // A survey lists only the copies of the servers that answered it. So no step is taken while a
@@ -55,10 +59,10 @@ class GroupSalvage {
   const KeyRanges& lost() const { return lost_; }
   // The keys that came from a copy that was behind, or may hold old nodes. They may lack their
   // latest writes.
-  KeyRanges stale() const { return difference_of(not_current_, lost_); }
+  KeyRanges stale() const { return difference_of(union_of(not_current_, behind_), lost_); }
   // Of the other keys, those that came from a copy whose nodes do not add up, since some are lost.
   // Nothing shows that their leaves are old, and nothing could.
-  KeyRanges unchecked() const { return difference_of(unchecked_, union_of(not_current_, lost_)); }
+  KeyRanges unchecked() const { return difference_of(unchecked_, union_of(stale(), lost_)); }
   // The keys whose last writes may have had other results in the group (control/replay_doubts.h).
   const KeyRanges& doubtful() const { return doubtful_; }
 
@@ -69,6 +73,10 @@ class GroupSalvage {
     std::string read_error;
 
     ClusterStatus::LogEnd usable_end() const { return {answer->last_term(), answer->last_index()}; }
+    // Whether its replay had to guess at some rows.
+    bool has_holes() const {
+      return answer->has_holes() || !answer->lost().empty() || !answer->filled().empty();
+    }
   };
 
   void take_next_step();
@@ -80,6 +88,12 @@ class GroupSalvage {
   // A copy that must still be brought to the end of the chosen path, and its next entries.
   std::optional<std::pair<const Copy*, LogRun>> next_entries() const;
   void ask_for_entries(const Copy& receiver, const LogRun& wanted);
+  // A copy's next question for another, and that donor.
+  std::optional<std::pair<const Copy*, pb::MendingQuestion>> next_question() const;
+  void pass_on(const pb::MendingReply& reply);
+  uint64_t name_of(const Copy& copy) const;
+  bool awaits_sound_replica();
+  void foresee_use_of_sound_replica();
   // The end of a phrase for `source`, or "" if the copies have every entry between them.
   std::string foresee_missing_entries() const;
   void begin_again();
@@ -103,6 +117,9 @@ class GroupSalvage {
   std::string awaited_;
   ClusterStatus::Group listed_;
   std::vector<Copy> copies_;
+  // In a trial: the keys of the best sound replica, and when it was first asked for them.
+  std::optional<KeyRanges> keys_of_sound_replica_;
+  std::optional<Instant> sound_replica_asked_;
   // The server that has been asked to install, or "".
   std::string installer_;
   // False again if that server has restarted, and must be given its rows anew.
@@ -114,6 +131,8 @@ class GroupSalvage {
   // which that was worked out.
   KeyRanges not_current_;
   std::optional<ClusterStatus::QuarantinedCopy> judged_base_;
+  // All the base's keys, if it lacks some of the group's entries.
+  KeyRanges behind_;
   KeyRanges unchecked_;
   KeyRanges doubtful_;
 };

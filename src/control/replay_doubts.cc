@@ -4,6 +4,7 @@
 
 #include "group/request_id_table.h"
 #include "tree/rows.h"
+#include "walk/travel.h"
 
 namespace roamtree::control {
 namespace {
@@ -17,11 +18,12 @@ constexpr uint64_t kAmpleSessionsDivisor = 8;
 // More than one write can add to its session, or take from it.
 constexpr uint64_t kMostRecordBytes = kMaxValueBytes + 4 * kMaxKeyBytes;
 
-std::vector<std::string> keys_of(const group::LoggedWrite& write) {
-  if (write.kind != pb::Write::LOAD) return {std::string(write.key)};
-  std::vector<std::string> keys;
+KeyRanges keys_of(const group::LoggedWrite& write) {
+  if (write.traits().reach == walk::Reach::kNamedKeys) return write.keys_touched();
+  if (write.kind != pb::Write::LOAD) return {{std::string(write.key), successor_of(write.key)}};
+  KeyRanges keys;
   for (tree::RowReader rows(write.value); const std::optional<tree::Row> row = rows.next();) {
-    keys.emplace_back(row->key);
+    append(keys, {std::string(row->key), successor_of(row->key)});
   }
   return keys;
 }
@@ -29,7 +31,9 @@ std::vector<std::string> keys_of(const group::LoggedWrite& write) {
 }  // namespace
 
 bool is_conditional(const group::LoggedWrite& write) {
-  return write.traits().is_conditional || write.if_value || write.if_present;
+  // A resolution stores whole rows that its intent has checked already.
+  if (write.kind == pb::Write::RESOLVE) return false;
+  return write.traits().is_conditional || write.if_value || write.if_present || write.if_absent;
 }
 
 void ReplayDoubts::note_repaired_table(const KeyRanges& lost_rows, uint64_t pages_before,
@@ -44,40 +48,28 @@ void ReplayDoubts::note_unsure_seal(const pb::Command::Seal& seal) {
   unsure_seals_ = union_of(unsure_seals_, {{seal.low(), seal.high()}});
 }
 
-// Its record would have held the lost value.
-void ReplayDoubts::note_write_to_lost_key(const pb::Command::KeyWrite& logged, bool is_skipped) {
+void ReplayDoubts::check_write(const group::Group& group, const pb::Command::KeyWrite& logged,
+                               const KeyRanges& holes, bool is_skipped) {
   const auto write = group::LoggedWrite::of(logged);
-  if (is_skipped) skipped_.insert(request_of(write));
-  if (!is_skipped && !write.return_previous) return;
-  (write.has_caller_id() ? table_error_bytes_ : session_error_bytes_) += kMostRecordBytes;
-}
-
-void ReplayDoubts::check_write(const group::Group& group, const pb::Command::KeyWrite& logged) {
-  const auto write = group::LoggedWrite::of(logged);
+  const KeyRanges keys = keys_of(write);
+  const KeyRanges in_holes = intersection_of(keys, holes);
+  // Its record would have held a lost value.
+  if (is_skipped || (write.return_previous && !in_holes.empty())) {
+    (write.has_caller_id() ? table_error_bytes_ : session_error_bytes_) += kMostRecordBytes;
+  }
   // Whether such a write took effect depends on every one of its keys.
-  if (write.traits().reach == walk::Reach::kNamedKeys) {
-    KeyRanges wide;
-    for (KeyRange& range : write.keys_touched()) {
-      if (range.high != successor_of(range.low)) {
-        wide.push_back(std::move(range));
-        continue;
-      }
-      if (write.kind == pb::Write::PREPARE) maybe_pinned_.insert(range.low);
-      doubtful_keys_.insert(std::move(range.low));
-    }
-    if (!wide.empty()) doubtful_ranges_ = union_of(doubtful_ranges_, wide);
-    return;
-  }
-  std::vector<std::string> keys = keys_of(write);
+  const bool joins_keys = is_conditional(write) && write.traits().reach == walk::Reach::kNamedKeys;
+  const bool is_guess = is_skipped || (joins_keys && (!in_holes.empty() || guessed_.meets(keys)));
+  if (is_guess) guessed_.add(keys);
   // One pin holds up a whole load, and the group may not have had the same pins.
-  const bool is_doubtful = may_have_another_result(group, write) ||
-                           std::ranges::any_of(keys, [&](const std::string& key) {
-                             return maybe_pinned_.contains(key);
-                           });
-  for (std::string& key : keys) {
-    if (is_doubtful || contains_key(unsure_seals_, key)) doubtful_keys_.insert(key);
-    if (write.kind == pb::Write::LOAD) loaded_.insert(std::move(key));
+  if (is_guess || (joins_keys && doubtful_.meets(keys)) || maybe_pinned_.meets(keys) ||
+      may_have_another_result(group, write)) {
+    doubtful_.add(keys);
+    if (write.kind == pb::Write::PREPARE) maybe_pinned_.add(keys);
   }
+  const KeyRanges maybe_sealed = intersection_of(keys, unsure_seals_);
+  doubtful_.add(joins_keys && !maybe_sealed.empty() ? keys : maybe_sealed);
+  if (write.kind == pb::Write::LOAD) loaded_.add(keys);
 }
 
 bool ReplayDoubts::may_have_another_result(const group::Group& group,
@@ -85,9 +77,9 @@ bool ReplayDoubts::may_have_another_result(const group::Group& group,
   // An older program logged it, and may not have got to logging that its leaf had changed.
   if (write.leaf_version != nullptr) return true;
   // The load may have stopped before this row.
-  if (is_conditional(write) && loaded_.contains(std::string(write.key))) return true;
-  // It is a retry, and the first attempt has left no record here.
-  if (skipped_.contains(request_of(write))) return true;
+  if (is_conditional(write) && loaded_.meets(keys_of(write))) return true;
+  // How far it went depends on the sizes of the leaves.
+  if (walk::travels(write.kind)) return true;
   if (!write.has_caller_id()) return may_have_lacked_room_for_sessions(group);
   return may_have_lacked_room_in_table(group) ||
          contains_key(lost_records_, group::request_id_table::row_key(write.key, write.caller_id));
@@ -98,7 +90,7 @@ void ReplayDoubts::check_adoption(const group::Group& group, const pb::Slice& sl
   const bool is_doubtful =
       (!slice.sessions().empty() && may_have_lacked_room_for_sessions(group)) ||
       (!slice.request_id_table_rows().empty() && may_have_lacked_room_in_table(group));
-  if (is_doubtful) doubtful_ranges_ = union_of(doubtful_ranges_, {{slice.low(), slice.high()}});
+  if (is_doubtful) doubtful_.add({{slice.low(), slice.high()}});
 }
 
 bool ReplayDoubts::may_have_lacked_room_in_table(const group::Group& group) const {
@@ -113,20 +105,35 @@ bool ReplayDoubts::may_have_lacked_room_for_sessions(const group::Group& group) 
          usage.used + session_error_bytes_ > usage.limit / kAmpleSessionsDivisor;
 }
 
-ReplayDoubts::Request ReplayDoubts::request_of(const group::LoggedWrite& write) {
-  return {std::string(write.key), std::string(write.caller_id), write.session_id.session,
-          write.session_id.sequence};
+KeyRanges ReplayDoubts::keys() const { return doubtful_.ranges(kMostRanges); }
+
+void ReplayDoubts::KeySet::add(const KeyRanges& ranges) {
+  for (const KeyRange& range : ranges) {
+    if (range.high == successor_of(range.low)) {
+      single_.insert(range.low);
+    } else {
+      wide_ = union_of(wide_, {range});
+    }
+  }
 }
 
-KeyRanges ReplayDoubts::keys() const {
-  const size_t keys_per_range = doubtful_keys_.size() / kMostRanges + 1;
+bool ReplayDoubts::KeySet::meets(const KeyRanges& ranges) const {
+  const auto has_single = [&](const KeyRange& range) {
+    const auto first = single_.lower_bound(range.low);
+    return first != single_.end() && range.contains(*first);
+  };
+  return std::ranges::any_of(ranges, has_single) || !intersection_of(wide_, ranges).empty();
+}
+
+KeyRanges ReplayDoubts::KeySet::ranges(size_t most) const {
+  const size_t keys_per_range = single_.size() / most + 1;
   KeyRanges ranges;
   size_t count = 0;
-  for (const std::string& key : doubtful_keys_) {
+  for (const std::string& key : single_) {
     if (count++ % keys_per_range == 0) append(ranges, {key, successor_of(key)});
     ranges.back().high = successor_of(key);
   }
-  return union_of(ranges, doubtful_ranges_);
+  return union_of(ranges, wide_);
 }
 
 }  // namespace roamtree::control

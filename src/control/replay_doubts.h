@@ -4,13 +4,13 @@
 // written: on the size of a range, on the room for retry records, on a record that is now lost, or
 // on where a load stopped. The lost nodes decided those, so a salvage cannot always repeat them
 // (control/salvaged_group.h). It names the keys instead, and errs towards naming too many.
+//
+// Worse than those are the *guessed* keys: all those of a write that read a lost row, or a guessed
+// one. No other copy is mended with their rows (control/mending.h).
 #pragma once
-
-#include <absl/container/flat_hash_set.h>
 
 #include <set>
 #include <string>
-#include <tuple>
 
 #include "base/key_ranges.h"
 #include "group/group.h"
@@ -23,20 +23,32 @@ class ReplayDoubts {
   void note_repaired_table(const KeyRanges& lost_rows, uint64_t pages_before, uint64_t pages_after);
   // Nothing says whether this seal shut out the writes after it.
   void note_unsure_seal(const pb::Command::Seal& seal);
-  // Call this before each write to a key whose leaf is lost.
-  void note_write_to_lost_key(const pb::Command::KeyWrite& logged, bool is_skipped);
-  // Call these with the group as it is before the command.
-  void check_write(const group::Group& group, const pb::Command::KeyWrite& logged);
+  // Rows have come from another copy, which had these doubts.
+  void inherit(const KeyRanges& doubtful) { doubtful_.add(doubtful); }
+  // Call these with the group as it is before the command. `holes` are the keys whose rows the
+  // checkpoint lacked.
+  void check_write(const group::Group& group, const pb::Command::KeyWrite& logged,
+                   const KeyRanges& holes, bool is_skipped);
   void check_adoption(const group::Group& group, const pb::Slice& slice);
 
   // If the keys are many, neighbours are joined into ranges.
   KeyRanges keys() const;
+  KeyRanges guessed() const { return guessed_.ranges(SIZE_MAX); }
 
  private:
-  // A key, and a request ID of either kind.
-  using Request = std::tuple<std::string, std::string, uint64_t, uint64_t>;
+  // Unlike KeyRanges, it takes one more key in logarithmic time.
+  class KeySet {
+   public:
+    void add(const KeyRanges& ranges);
+    bool meets(const KeyRanges& ranges) const;
+    // Single keys are joined with their neighbours, until they make at most so many ranges.
+    KeyRanges ranges(size_t most) const;
 
-  static Request request_of(const group::LoggedWrite& write);
+   private:
+    std::set<std::string> single_;
+    KeyRanges wide_;
+  };
+
   bool may_have_lacked_room_in_table(const group::Group& group) const;
   bool may_have_lacked_room_for_sessions(const group::Group& group) const;
   bool may_have_another_result(const group::Group& group, const group::LoggedWrite& write) const;
@@ -46,12 +58,12 @@ class ReplayDoubts {
   uint64_t table_error_bytes_ = 0;
   uint64_t session_error_bytes_ = 0;
   KeyRanges unsure_seals_;
-  std::set<Request> skipped_;
-  absl::flat_hash_set<std::string> loaded_;
-  absl::flat_hash_set<std::string> maybe_pinned_;
+  KeySet loaded_;
+  KeySet maybe_pinned_;
 
-  std::set<std::string> doubtful_keys_;
-  KeyRanges doubtful_ranges_;
+  KeySet guessed_;
+  // Includes the guessed keys.
+  KeySet doubtful_;
 };
 
 // Whether the write's effect depends on the row that it finds.

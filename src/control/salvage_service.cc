@@ -8,7 +8,9 @@
 
 #include "balance/layout.h"
 #include "base/text.h"
+#include "control/mending.h"
 #include "control/salvaged_group.h"
+#include "home/group_state_machine.h"
 #include "net/lineage.h"
 #include "routing/routes.h"
 
@@ -22,8 +24,7 @@ using Entries = std::span<const raft::Entry>;
 
 // The commands in `entries`, which follow `index`. Nothing if this program cannot apply one of
 // them.
-std::optional<SalvagedGroup::Commands> commands_after(raft::Index index,
-                                                      const std::vector<raft::Entry>& entries) {
+std::optional<SalvagedGroup::Commands> commands_after(raft::Index index, Entries entries) {
   SalvagedGroup::Commands commands;
   for (const raft::Entry& entry : entries) {
     ++index;
@@ -93,11 +94,27 @@ std::string first_entries_of(const pb::SalvagedRun& wanted,
   return log.encode();
 }
 
+// Applies only the first `count` of the copy's entries.
+bool recover_part(const replica::QuarantinedData& remains, size_t count,
+                  const Corrections& corrections, SalvagedGroup& group) {
+  const auto commands =
+      commands_after(remains.checkpoint.raft.last.index, Entries(remains.entries).first(count));
+  return commands && group.recover(remains.checkpoint.machine, *commands, corrections);
+}
+
+// Sealed keys are left out, since the rest of its log may give them away.
+KeyRanges keys_served_by(replica::Replica& replica) {
+  KeyRanges keys;
+  for (const auto& [low, owned] : home::group_of(replica).owned_branches().all()) {
+    if (!owned.sealed_for) append(keys, owned.branch.range);
+  }
+  return keys;
+}
+
 }  // namespace
 
 bool recover(const replica::QuarantinedData& remains, SalvagedGroup& group) {
-  const auto commands = commands_after(remains.checkpoint.raft.last.index, remains.entries);
-  return commands && group.recover(remains.checkpoint.machine, *commands);
+  return recover_part(remains, remains.entries.size(), {}, group);
 }
 
 // The salvage of one quarantined copy, or of no copy for a group that begins again empty. Every
@@ -116,6 +133,8 @@ class SalvageService::Salvage {
     // A file that cannot be read is not an empty one. The next request begins anew, as it would
     // after a restart.
     group_.reset();
+    earlier_.reset();
+    mending_ = {};
     remains_ = {};
     answer.Clear();
     answer.set_busy(true);
@@ -160,9 +179,16 @@ class SalvageService::Salvage {
     }
     if (group_ && request.has_fill() && !group_->fill(request.fill())) group_.reset();
     if (group_ && request.has_read()) read({request.read().low(), request.read().high()}, answer);
+    if (group_ && request.has_ask()) *answer.mutable_reply() = reply_to(request.ask());
+    if (group_ && request.has_mend()) mend(request.mend());
     list_entries(answer);
     if (!group_) return answer;
-    answer.set_may_hold_old_nodes(remains_.store->may_hold_old_nodes);
+    for (pb::MendingQuestion& question : mending_.questions(*group_)) {
+      set_position(remains_.checkpoint.raft.last, *question.mutable_checkpoint());
+      *answer.add_questions() = std::move(question);
+    }
+    answer.set_has_holes(group_->has_holes());
+    answer.set_may_hold_old_nodes(may_hold_old_nodes());
     answer.set_nodes_add_up(remains_.store->nodes_add_up);
     answer.set_last_term(raw(end_.term));
     answer.set_last_index(raw(end_.index));
@@ -212,7 +238,48 @@ class SalvageService::Salvage {
   void replay() {
     end_ = remains_.usable_end();
     group_.emplace(id_.group, remains_.store.get());
-    if (!recover(remains_, *group_)) group_.reset();
+    earlier_.reset();
+    if (!recover_part(remains_, remains_.entries.size(), mending_.corrections(), *group_)) {
+      group_.reset();
+    }
+  }
+
+  bool may_hold_old_nodes() const {
+    return remains_.store->may_hold_old_nodes || mending_.corrections().may_hold_old_nodes;
+  }
+
+  void mend(const pb::MendingReply& reply) {
+    if (position_of(reply.question().checkpoint()) != remains_.checkpoint.raft.last) return;
+    if (mending_.take(reply, *group_, *remains_.store)) replay();
+  }
+
+  pb::MendingReply reply_to(const pb::MendingQuestion& question) {
+    if (question.topic() == pb::MendingQuestion::VERSIONS) {
+      return list_versions(question, *remains_.store);
+    }
+    const raft::LogPosition own = remains_.checkpoint.raft.last;
+    const bool is_later = own.index > position_of(question.checkpoint()).index;
+    // An old leaf would pass for one that has not changed.
+    if (is_later && may_hold_old_nodes()) return lend_nothing(question);
+    std::optional<pb::MendingReply> reply;
+    if (replay_earlier_to(is_later ? own : position_of(question.checkpoint()))) {
+      reply = lend_rows(question, *earlier_, is_later, kRowBytesPerAnswer);
+    }
+    if (!reply) {
+      earlier_.reset();
+      return lend_nothing(question);
+    }
+    reply->set_may_hold_old_nodes(may_hold_old_nodes());
+    return std::move(*reply);
+  }
+
+  bool replay_earlier_to(raft::LogPosition position) {
+    if (earlier_ && earlier_end_ == position) return true;
+    const raft::LogPosition checkpoint = remains_.checkpoint.raft.last;
+    if (!tail_after(position, checkpoint, remains_.entries)) return false;
+    earlier_end_ = position;
+    return recover_part(remains_, position.index - checkpoint.index, mending_.corrections(),
+                        earlier_.emplace(id_.group, remains_.store.get()));
   }
 
   void read(const KeyRange& range, pb::SalvageAnswer& answer) {
@@ -230,6 +297,10 @@ class SalvageService::Salvage {
   raft::LogPosition end_;
   // Empty if nothing can be made of the copy.
   std::optional<SalvagedGroup> group_;
+  Mending mending_;
+  // The same copy, replayed only as far as another's checkpoint.
+  std::optional<SalvagedGroup> earlier_;
+  raft::LogPosition earlier_end_;
 };
 
 SalvageService::SalvageService(pb::Config config, store::Quarantine& quarantine,
@@ -244,13 +315,15 @@ SalvageService::SalvageService(pb::Config config, store::Quarantine& quarantine,
 void SalvageService::receive(PeerId from, const pb::SalvageRequest& request) {
   const GroupId group{request.group()};
   if (!host_.holds(group)) return;
-  const replica::Replica* replica = host_.find(group);
+  replica::Replica* replica = host_.find(group);
   if (replica == nullptr) return answer(from, request).set_busy(true);
   // A request that comes late must not undo its own rescue, nor stop a group that has recovered.
   if (era_of(raw(replica->term())) >= Era{request.era()} || replica->is_followed()) return;
 
   if (request.has_withdraw()) {
     if (!replica->is_empty()) host_.withdraw(group, "A rescue is combining this group's copies.");
+  } else if (request.has_examine_replica()) {
+    *answer(from, request).mutable_sound() = routing::to_routes(keys_served_by(*replica));
   } else if (request.install().blank()) {
     install(request, std::make_shared<Salvage>(quarantine_, store::QuarantineId{group},
                                                transport_.cluster()));

@@ -6,19 +6,22 @@
 #include <functional>
 
 #include "base/serialize.h"
+#include "base/uuid.h"
 #include "group/request_id_table.h"
 #include "tree/rows.h"
-#include "tree/salvage.h"
 #include "walk/travel.h"
 
 namespace roamtree::control {
 namespace {
 
+// More intervals of dates than this are merged, which bars more request IDs and never fewer.
+constexpr size_t kMostDateIntervals = 32;
+
 // A leaf that no inner node reaches could hold rows or be part of the request ID table, whose
 // generations follow the first `owned` branches. If both have lost inner nodes, only the leaf's
 // contents tell. Nothing tells one generation's leaves from another's, so those are given up if
 // several have.
-void adopt_unreached_leaves(const store::DamagedStore& store,
+void adopt_unreached_leaves(const store::DamagedStore& store, tree::ReadNode read,
                             std::span<tree::DamagedBranch> branches, size_t owned) {
   const std::span<tree::DamagedBranch> rows = branches.first(owned);
   const std::span<tree::DamagedBranch> table = branches.subspan(owned);
@@ -32,7 +35,7 @@ void adopt_unreached_leaves(const store::DamagedStore& store,
     reached.insert(branch.reached().begin(), branch.reached().end());
   }
   for (const NodeId id : store.ids()) {
-    const tree::NodeRef node = reached.contains(id) ? tree::NodeRef() : store.read(id);
+    const tree::NodeRef node = reached.contains(id) ? tree::NodeRef() : read(id);
     if (!node || !node->is_leaf()) continue;
     if (table_lacks_leaves && group::request_id_table::could_be_leaf(*node)) {
       if (damaged_generations > 1) continue;
@@ -68,26 +71,61 @@ bool is_ended_later(SalvagedGroup::Commands::const_iterator after_seal,
   return false;
 }
 
-}  // namespace
-
-bool SalvagedGroup::recover(std::string_view saved, const Commands& commands) {
-  if (!state_.ParseFromArray(saved.data(), static_cast<int>(saved.size()))) return false;
-  return (state_.request_id_table().root() == 0 || repair_branches()) && replay(commands);
+uint64_t root_of_last_closed_generation(const pb::SavedGroup& state) {
+  return state.closed_ids().empty() ? 0 : state.closed_ids().rbegin()->branch().root();
 }
 
-bool SalvagedGroup::repair_branches() {
+}  // namespace
+
+bool SalvagedGroup::recover(std::string_view saved, const Commands& commands,
+                            const Corrections& corrections) {
+  if (!state_.ParseFromArray(saved.data(), static_cast<int>(saved.size()))) return false;
+  next_version_at_checkpoint_ = state_.next_version();
+  if (state_.request_id_table().root() != 0 &&
+      !(repair_branches(corrections) && fill_holes(corrections))) {
+    return false;
+  }
+  doubts_.inherit(corrections.doubtful);
+  // A leaf that was built again has another version.
+  const auto is_versioned = [](const auto& each) { return each.second.write().write().has_leaf(); };
+  was_repaired_ |= !corrections.doubtful.empty() ||
+                   (!changed_.empty() && std::ranges::any_of(commands, is_versioned));
+  const uint64_t last_closed = root_of_last_closed_generation(state_);
+  if (!replay(commands)) return false;
+  has_same_generations_ &= !was_repaired_ || root_of_last_closed_generation(state_) == last_closed;
+  if (state_.has_used_dates()) {
+    // A write whose ID was dated further ahead did not run.
+    group::DateSet used = skipped_dates_.through(state_.time_ms() + kMostFutureMs);
+    used.add(group::DateSet(state_.used_dates(), kMostDateIntervals), kMostDateIntervals);
+    state_.mutable_used_dates()->Clear();
+    used.save(*state_.mutable_used_dates());
+  }
+  return true;
+}
+
+bool SalvagedGroup::repair_branches(const Corrections& corrections) {
   std::vector<pb::SavedBranch*> saved;
   for (auto& owned : *state_.mutable_owned_branches()) saved.push_back(owned.mutable_branch());
   const size_t owned_count = saved.size();
   saved.push_back(state_.mutable_request_id_table());
   for (auto& closed : *state_.mutable_closed_ids()) saved.push_back(closed.mutable_branch());
 
+  holes_at_checkpoint_.resize(1 + saved.size() - owned_count);
+  const auto tree_of = [&](size_t index) {
+    return static_cast<uint32_t>(index < owned_count ? 0 : 1 + index - owned_count);
+  };
+
+  for (const NodeId id : corrections.old_nodes) changed_[id] = {};
   const auto read_node = std::bind_front(&SalvagedGroup::read, this);
   std::vector<tree::DamagedBranch> branches;
   for (const pb::SavedBranch* each : saved) {
-    branches.emplace_back(read_node, group::restore_branch(*each));
+    const auto rows = corrections.trees.find(tree_of(branches.size()));
+    tree::DamagedBranch& branch = branches.emplace_back(read_node, group::restore_branch(*each));
+    if (rows != corrections.trees.end() && rebuild_lost_leaves(branch, rows->second)) {
+      branch = tree::DamagedBranch(read_node, group::restore_branch(*each));
+    }
   }
-  adopt_unreached_leaves(*store_, branches, owned_count);
+  adopt_unreached_leaves(*store_, read_node, branches, owned_count);
 
   for (size_t index = 0; index < branches.size(); ++index) {
     if (branches[index].is_whole()) continue;
@@ -99,18 +137,75 @@ bool SalvagedGroup::repair_branches() {
     group::save_branch(*rebuilt, *saved[index]);
     commit(nodes.changes());
     if (index >= owned_count) {
-      has_lost_retry_records_ |= !branches[index].lost().empty();
       doubts_.note_repaired_table(branches[index].lost(), pages_before, rebuilt->summary.pages);
-      continue;
     }
-    for (const KeyRange& range : branches[index].lost()) append(lost_, range);
+    for (const KeyRange& range : branches[index].lost()) {
+      append(holes_at_checkpoint_[tree_of(index)], range);
+    }
   }
+  return true;
+}
+
+// Such a leaf has its old ID, fences and size, so the tree keeps its shape. It takes the last
+// version that was drawn, which no other contents of that leaf can have had.
+bool SalvagedGroup::rebuild_lost_leaves(const tree::DamagedBranch& branch,
+                                        const ReplacementRows& rows) {
+  bool has_built = false;
+  branch.visit_lost_leaves([&](const tree::Child& lost, NodeId right) {
+    const tree::NodeRef leaf =
+        rows.build_leaf({lost.id, next_version_at_checkpoint_ - 1,
+                         /*level=*/0, lost.range.low, lost.range.high, right});
+    if (!leaf) return;
+    changed_[lost.id] = leaf;
+    has_built = true;
+  });
+  return has_built;
+}
+
+bool SalvagedGroup::fill_holes(const Corrections& corrections) {
+  for (const auto& [tree, rows] : corrections.trees) {
+    KeyRanges& holes = holes_at_checkpoint_.at(tree);
+    if (!put_rows(tree, rows, holes)) return false;
+    holes = difference_of(holes, rows.keys());
+  }
+  has_lost_retry_records_ =
+      !std::ranges::all_of(std::span(holes_at_checkpoint_).subspan(1), std::ranges::empty);
+  holes_ = holes_at_checkpoint_.front();
+  const ReplacementRows leftovers =
+      find_leftover_rows(*store_, corrections.old_nodes, holes_, next_version_at_checkpoint_);
+  filled_ = leftovers.keys();
+  lost_ = difference_of(holes_, filled_);
+  return put_rows(0, leftovers, filled_);
+}
+
+bool SalvagedGroup::put_rows(uint32_t tree, const ReplacementRows& rows, const KeyRanges& keys) {
+  for (const KeyRange& range : keys) {
+    for (const tree::Row& row : rows.rows_in(range)) {
+      if (!put_if_absent(tree, row)) return false;
+    }
+  }
+  return true;
+}
+
+bool SalvagedGroup::put_if_absent(uint32_t tree, const tree::Row& row) {
+  pb::SavedBranch& saved = *branch_at(tree, row.key);
+  tree::Branch branch = group::restore_branch(saved);
+  tree::Edit edit(*this, counters(), state_.config().node_bytes());
+  const tree::Node* leaf = tree::descend(edit, branch, Position{row.key});
+  if (leaf == nullptr || (!leaf->find(row.key) && !edit.put(branch, row))) return false;
+  group::save_branch(branch, saved);
+  commit(edit.finish());
   return true;
 }
 
 bool SalvagedGroup::replay(const Commands& commands) {
   group::Group group(id_, *this, serialize(state_));
   const absl::flat_hash_set<uint64_t> conflicts = conflicts_among(commands);
+  // No other copy can tell which rows that shift has reached.
+  if (group.hold_shift().is_under_way()) {
+    holes_at_checkpoint_.clear();
+    has_same_generations_ = false;
+  }
   if (was_repaired_) group.never_stop_loads();
   for (auto next = commands.begin(); next != commands.end();) {
     auto [index, command] = *next++;
@@ -136,7 +231,7 @@ bool SalvagedGroup::replay(const Commands& commands) {
     if (!command.has_end_move() && !command.has_rescue()) continue;
     // Keys that have been given away are no longer this group's loss.
     state_.ParseFromString(group.save());
-    lost_ = intersection_of(lost_, held());
+    for (KeyRanges* keys : {&holes_, &lost_, &filled_}) *keys = intersection_of(*keys, held());
   }
   return state_.ParseFromString(group.save());
 }
@@ -154,11 +249,22 @@ bool SalvagedGroup::make_write_safe(const group::Group& group, pb::Command::KeyW
   const group::OwnedBranch* owned = group.owned_branches().find(Position{logged.key()});
   if (owned == nullptr || owned->sealed_for) return true;
   const bool is_skipped = depends_on_a_lost_row(group, logged);
-  if (contains_key(lost_, logged.key())) doubts_.note_write_to_lost_key(logged, is_skipped);
-  // The other keys of a write are doubtful if it is skipped, too.
-  const bool has_one_key = group::LoggedWrite::of(logged).traits().reach != walk::Reach::kNamedKeys;
-  if (!is_skipped || !has_one_key) doubts_.check_write(group, logged);
-  if (is_skipped) return false;
+  doubts_.check_write(group, logged, holes_, is_skipped);
+  if (is_skipped) {
+    const uint64_t date_ms = group::request_date_ms(group::LoggedWrite::of(logged));
+    skipped_dates_.add(date_ms, date_ms, kMostDateIntervals);
+    has_lost_retry_records_ = true;
+    return false;
+  }
+  if (logged.write().kind() == pb::Write::LOAD && logged.write().if_absent()) {
+    // Each row has a condition of its own, and those of lost rows cannot be judged.
+    std::string kept;
+    tree::RowWriter writer(kept);
+    for (tree::RowReader rows(logged.write().value()); const auto row = rows.next();) {
+      if (!is_lost(group, row->key)) writer.add(*row);
+    }
+    logged.mutable_write()->set_value(kept);
+  }
   logged.mutable_write()->clear_leaf();
   return true;
 }
@@ -174,25 +280,42 @@ bool SalvagedGroup::apply(group::Group& group, const pb::Command& command) {
 bool SalvagedGroup::depends_on_a_lost_row(const group::Group& group,
                                           const pb::Command::KeyWrite& logged) {
   const auto write = group::LoggedWrite::of(logged);
-  // A resolution stores whole rows that its intent has checked already.
-  if (!is_conditional(write) || write.kind == pb::Write::RESOLVE) return false;
+  if (!is_conditional(write) || write.kind == pb::Write::LOAD) return false;
   // A claim or a take would choose other keys than it did, if any on its way are missing.
   if (walk::travels(write.kind) && !intersection_of(lost_, write.keys_touched()).empty())
     return true;
-  const auto is_lost = [&](std::string_view key) {
-    const group::OwnedBranch* owned = group.owned_branches().find(Position{key});
-    if (owned == nullptr || !contains_key(lost_, key)) return false;
-    const tree::Node* leaf = tree::descend(*this, owned->branch, Position{key});
-    return leaf == nullptr || !leaf->find(key);
-  };
   for (walk::StepReader steps(walk::steps_of(write.kind, write.value)); auto step = steps.next();) {
-    if (is_lost(step->key)) return true;
+    if (is_lost(group, step->key)) return true;
   }
-  return is_lost(write.key);
+  return is_lost(group, write.key);
 }
 
-std::optional<pb::SalvagedRows> SalvagedGroup::rows_in(const KeyRange& range, size_t bytes) {
-  const pb::SavedBranch* saved = branch_at(range.low);
+bool SalvagedGroup::is_lost(const group::Group& group, std::string_view key) {
+  const group::OwnedBranch* owned = group.owned_branches().find(Position{key});
+  if (owned == nullptr || !contains_key(lost_, key)) return false;
+  const tree::Node* leaf = tree::descend(*this, owned->branch, Position{key});
+  return leaf == nullptr || !leaf->find(key);
+}
+
+KeyRanges SalvagedGroup::known_in(uint32_t tree) const {
+  const KeyRanges unknown = union_of(holes_, doubts_.guessed());
+  if (tree == 0) return difference_of(held(), unknown);
+  if (!has_same_generations_ || std::cmp_greater(tree, 1 + state_.closed_ids_size())) return {};
+  KeyRanges records;
+  for (const KeyRange& keys : union_of(unknown, doubtful())) {
+    append(records, group::request_id_table::rows_for(keys));
+  }
+  // Generations may have been dropped since the checkpoint, so the holes of each count for all.
+  for (size_t each = 1; each < holes_at_checkpoint_.size(); ++each) {
+    records = union_of(records, holes_at_checkpoint_[each]);
+  }
+  return difference_of({KeyRange{}}, records);
+}
+
+std::optional<pb::SalvagedRows> SalvagedGroup::rows_in(
+    uint32_t tree, const KeyRange& range, size_t bytes,
+    absl::FunctionRef<void(const tree::Node&)> note) {
+  const pb::SavedBranch* saved = branch_at(tree, range.low);
   if (saved == nullptr) return std::nullopt;
   const tree::Branch branch = group::restore_branch(*saved);
   const std::string_view end = lower_high(range.high, branch.range.high);
@@ -203,6 +326,7 @@ std::optional<pb::SalvagedRows> SalvagedGroup::rows_in(const KeyRange& range, si
   do {
     const tree::Node* leaf = tree::descend(*this, branch, Position{cursor});
     if (leaf == nullptr) return std::nullopt;
+    note(*leaf);
     writer.add_leaf(*leaf, cursor, end, tree::Direction::kForwards);
     cursor = lower_high(leaf->high(), end);
   } while (cursor != end && found.rows().size() < bytes);
@@ -217,13 +341,7 @@ bool SalvagedGroup::fill(const pb::SalvagedRows& rows) {
   if (!is_below(range.low, range.high) || !tree::count_sorted_rows(rows.rows())) return true;
   for (tree::RowReader reader(rows.rows()); const std::optional<tree::Row> row = reader.next();) {
     if (!range.contains(row->key) || !contains_key(lost_, row->key)) continue;
-    pb::SavedBranch& saved = *branch_at(row->key);
-    tree::Branch branch = group::restore_branch(saved);
-    tree::Edit edit(*this, counters(), state_.config().node_bytes());
-    const tree::Node* leaf = tree::descend(edit, branch, Position{row->key});
-    if (leaf == nullptr || (!leaf->find(row->key) && !edit.put(branch, *row))) return false;
-    group::save_branch(branch, saved);
-    commit(edit.finish());
+    if (!put_if_absent(0, *row)) return false;
   }
   filled_ = union_of(filled_, intersection_of(lost_, {range}));
   lost_ = difference_of(lost_, {range});
@@ -305,7 +423,9 @@ KeyRanges SalvagedGroup::held() const {
   return ranges;
 }
 
-pb::SavedBranch* SalvagedGroup::branch_at(std::string_view key) {
+pb::SavedBranch* SalvagedGroup::branch_at(uint32_t tree, std::string_view key) {
+  if (tree == 1) return state_.mutable_request_id_table();
+  if (tree > 1) return state_.mutable_closed_ids(static_cast<int>(tree) - 2)->mutable_branch();
   for (pb::SavedGroup::OwnedBranch& owned : *state_.mutable_owned_branches()) {
     if (Position{key}.within(owned.branch().low(), owned.branch().high())) {
       return owned.mutable_branch();

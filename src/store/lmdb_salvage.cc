@@ -1,7 +1,6 @@
 #include "store/lmdb_salvage.h"
 
 #include <algorithm>
-#include <array>
 #include <bit>
 #include <functional>
 #include <map>
@@ -86,6 +85,17 @@ class Snapshot {
     walk(meta_.main.root, kMaxDepth, visit);
     if (!knows_free_pages_) return met_damage_;
     for (const PageNumber page : free_) seen_[page] = true;
+    visit_unseen(visit);
+    return met_damage_;
+  }
+
+  void visit_unreached(Visit visit) {
+    if (knows_free_pages_) return;
+    if (visit_entries([](const FoundEntry& /*reached*/) {})) visit_unseen(visit);
+  }
+
+ private:
+  void visit_unseen(Visit visit) {
     // Leaves first, since they know their values' keys.
     for (const Kind kind : {Kind::kLeaf, Kind::kOverflow}) {
       for (PageNumber number = kMetaPages; number < seen_.size() && number <= meta_.last_page;
@@ -93,10 +103,8 @@ class Snapshot {
         if (!seen_[number]) visit_if(kind, number, visit);
       }
     }
-    return met_damage_;
   }
 
- private:
   void read_free_list() {
     walk(meta_.free.root, kMaxDepth, [this](const FoundEntry& entry) { note_free_pages(entry); });
     knows_free_pages_ = last_freeing_commit_ != 0 && !met_damage_;
@@ -186,6 +194,11 @@ uint64_t last_commit_in(const std::vector<Cell>& cells) {
   return commit;
 }
 
+PageNumber meta_page_of(const File& file, Commit commit) {
+  const bool second_is_last = Snapshot(file, 1).commit_number() > Snapshot(file, 0).commit_number();
+  return second_is_last == (commit == Commit::kLast) ? 1 : 0;
+}
+
 }  // namespace
 
 std::vector<uint64_t> guess_free_lists(const File& file) {
@@ -237,9 +250,11 @@ void salvage_by_free_list(const File& file, uint64_t root, Visit visit) {
 }
 
 bool salvage(const File& file, Commit commit, Visit visit) {
-  std::array<Snapshot, kMetaPages> both{Snapshot(file, 0), Snapshot(file, 1)};
-  const bool second_is_last = both[1].commit_number() > both[0].commit_number();
-  return both[second_is_last == (commit == Commit::kLast) ? 1 : 0].visit_entries(visit);
+  return Snapshot(file, meta_page_of(file, commit)).visit_entries(visit);
+}
+
+void salvage_unreached(const File& file, Commit commit, Visit visit) {
+  Snapshot(file, meta_page_of(file, commit)).visit_unreached(visit);
 }
 
 }  // namespace roamtree::store::lmdb

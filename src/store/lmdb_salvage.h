@@ -30,6 +30,11 @@ enum class Commit { kLast, kBeforeLast };
 // damaged.
 bool salvage(const File& file, Commit commit, absl::FunctionRef<void(const FoundEntry&)> visit);
 
+// If the commit has lost its list of free pages, visits the entries of all the pages that its tree
+// does not lead to. They may be of any commit.
+void salvage_unreached(const File& file, Commit commit,
+                       absl::FunctionRef<void(const FoundEntry&)> visit);
+
 // Whether a meta page is lost, and the file shows a later commit than the other one names.
 bool lacks_meta_page_of_last_commit(const File& file);
 

@@ -34,6 +34,9 @@ class DamagedStore {
   virtual std::vector<NodeId> ids() const = 0;
   // Null unless the node is there and passes its checksum.
   virtual tree::NodeRef read(NodeId id) const = 0;
+  // Visits the sound nodes that lie in the file, where damage hides whether they are in use. Each
+  // may be of this checkpoint, of an earlier one, or of a later one. `ids` lists none of them.
+  virtual void visit_unindexed(absl::FunctionRef<void(const tree::NodeRef&)> /*visit*/) const {}
 
   // kFatal if the disk did not give up the files, so that nothing can be said of what they hold.
   Status status;

@@ -61,6 +61,17 @@ class DamagedFile final : public DamagedStore {
     return {};
   }
 
+  void visit_unindexed(absl::FunctionRef<void(const tree::NodeRef&)> visit) const override {
+    if (!commit_) return;
+    const size_t unreadable_before = unreadable_.size();
+    lmdb::salvage_unreached(file_, *commit_, [&](const lmdb::FoundEntry& entry) {
+      const tree::NodeRef node = read(Place{entry.offset, entry.size});
+      // If the index names another place for it, this one is certainly old.
+      if (node && !places_.contains(node->id()) && !spoilt_.contains(node->id())) visit(node);
+    });
+    if (unreadable_.size() > unreadable_before && !has_bad_sectors_only()) note_read_error();
+  }
+
  private:
   using Visit = absl::FunctionRef<void(const lmdb::FoundEntry&)>;
 
@@ -115,6 +126,7 @@ class DamagedFile final : public DamagedStore {
       tree_is_damaged = lmdb::salvage(file_, commit, visit);
     });
     if (!checkpoint) return false;
+    commit_ = commit;
     const bool loss_is_explained = places_.size() < checkpoint->node_count && !found.has_rivals &&
                                    (tree_is_damaged || found.has_unreadable_nodes);
     nodes_add_up = !loss_is_explained && matches_digest();
@@ -143,6 +155,8 @@ class DamagedFile final : public DamagedStore {
 
   Findings index(Prefer prefer, absl::FunctionRef<void(Visit)> search) {
     places_.clear();
+    spoilt_.clear();
+    commit_.reset();
     checkpoint.reset();
     Findings found;
     search([&](const lmdb::FoundEntry& entry) { add(entry, prefer, found); });
@@ -175,6 +189,7 @@ class DamagedFile final : public DamagedStore {
                !FingerprintTable::is_key_of_block(entry.key) &&
                !(entry.key.empty() && FingerprintTable::is_part(piece))) {
       found.has_unreadable_nodes = true;
+      if (entry.key.size() == sizeof(NodeId)) spoilt_.insert(node_of(entry.key));
     }
   }
 
@@ -200,6 +215,10 @@ class DamagedFile final : public DamagedStore {
   std::set<uint64_t> unreadable_;
   File file_;
   absl::btree_map<NodeId, Place> places_;
+  // The nodes that the index names, and whose bytes are damaged.
+  std::set<NodeId> spoilt_;
+  // Empty if the checkpoint was found by a guess.
+  std::optional<lmdb::Commit> commit_;
 };
 
 }  // namespace

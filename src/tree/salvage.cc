@@ -15,6 +15,7 @@ void DamagedBranch::trace(ReadNode read, const Child& child, uint32_t level,
       node->high() != child.range.high || node->summary() != summary) {
     is_whole_ = false;
     if (level > 0) append(hidden_, child.range);
+    if (level == 0) lost_leaves_[child.range.low] = {child.range.high, child.id};
     return;
   }
   reached_.push_back(child.id);
@@ -32,6 +33,15 @@ void DamagedBranch::adopt(const Node& leaf) {
   if (intersection_of(hidden_, range) != range) return;
   hidden_ = difference_of(hidden_, range);
   leaves_[range[0].low] = {range[0].high, leaf.id()};
+}
+
+void DamagedBranch::visit_lost_leaves(
+    absl::FunctionRef<void(const Child& leaf, NodeId right)> visit) const {
+  for (const auto& [low, leaf] : lost_leaves_) {
+    const auto& neighbours = leaves_.contains(leaf.high) ? leaves_ : lost_leaves_;
+    const auto right = leaf.high.empty() ? neighbours.end() : neighbours.find(leaf.high);
+    visit({leaf.id, {low, leaf.high}}, right == neighbours.end() ? kNoNode : right->second.id);
+  }
 }
 
 KeyRanges DamagedBranch::lost() const {

@@ -35,6 +35,8 @@ class DamagedBranch {
   // and it overlaps no other leaf.
   void adopt(const Node& leaf);
 
+  // Visits each lost leaf whose parent is sound, with the ID of the next leaf that is known.
+  void visit_lost_leaves(absl::FunctionRef<void(const Child& leaf, NodeId right)> visit) const;
   // The keys for which there is no leaf.
   KeyRanges lost() const;
   // Puts new inner nodes over the leaves. The old ones are not freed. Empty if a read fails.
@@ -53,6 +55,7 @@ class DamagedBranch {
   Branch branch_;
   // Keyed by their low fences.
   std::map<std::string, Leaf> leaves_;
+  std::map<std::string, Leaf> lost_leaves_;
   std::vector<NodeId> reached_;
   // The keys under lost inner nodes, for which no leaf has been found yet.
   KeyRanges hidden_;

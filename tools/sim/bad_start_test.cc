@@ -156,6 +156,13 @@ TEST_F(BadStart, EntriesThatAreOnNoDiskAreNamedBeforeARescueActs) {
   EXPECT_THAT(rescue(false).message, testing::HasSubstr("LACK THE WRITES"));
 }
 
+TEST_F(BadStart, EntriesThatAreOnNoDiskMakeAllTheGroupsKeysStale) {
+  for (SimulatedServer& server : servers) rot_log_at(server, "<12>");
+  start_all();
+  EXPECT_THAT(rescue(false).message, testing::HasSubstr("to the end would come from a copy that"));
+  EXPECT_THAT(rescue().message, testing::HasSubstr(R"(STALE: the keys from "" to the end)"));
+}
+
 TEST_F(BadStart, EntriesThatAreOnNoDiskAreNamedAndThoseBeyondThemAreKept) {
   for (SimulatedServer& server : servers) rot_log_at(server, "<12>");
   start_all();

@@ -13,6 +13,11 @@ namespace {
 using testing::HasSubstr;
 using testing::IsEmpty;
 
+bool asks_for_rows(const Message& message) {
+  const pb::SalvageRequest& request = message.control().salvage_request();
+  return request.has_read() || request.ask().topic() == pb::MendingQuestion::ROWS;
+}
+
 TEST(Salvage, ARetryDoesNotUndoALaterWrite) {
   DamagedSite site;
   site.stop_checkpoints();
@@ -360,7 +365,7 @@ TEST(Salvage, BringsACopyUpToDateAgainAfterItsServerRestarts) {
   site.start_all();
   bool has_restarted = false;
   site.cluster.intercept([&](const Message& message) {
-    if (!message.control().salvage_request().has_read() || has_restarted) return false;
+    if (!asks_for_rows(message) || has_restarted) return false;
     site.cluster.world().scheduler.after(1ms, [&] {
       if (std::exchange(has_restarted, true)) return;
       site.servers[2].kill();
@@ -396,7 +401,7 @@ TEST(Salvage, NamesNoLossForAGroupThatAnotherRescueRevived) {
   site.cluster.wait(3s - site.cluster.now().time_since_epoch() % 1s);
   SimulatedAdmin first(site.cluster.world(), "first");
   site.cluster.intercept([&](const Message& message) {
-    return message.from == first.host().address() && message.control().salvage_request().has_read();
+    return message.from == first.host().address() && asks_for_rows(message);
   });
   std::optional<admin::AdminResult> result;
   first.begin(
@@ -531,6 +536,42 @@ TEST(Salvage, ARetryWhoseRecordWasLostIsUnknownAndDoesNotRunAgain) {
   EXPECT_TRUE(site.alice.put("k010", "new", with_new_id(site)).ok());
 }
 
+TEST(Salvage, ARetryOfAWriteThatWasLeftOutDoesNotRunAgain) {
+  DamagedSite site;
+  site.stop_checkpoints();
+  site.cluster.wait(20s);
+  const WriteOptions options = with_new_id(site);
+  ASSERT_TRUE(site.alice.insert("k100a", "ann", options).ok());
+  ASSERT_TRUE(site.alice.erase("k100a").ok());
+  site.cluster.wait(1s);
+  site.kill_all();
+  site.rot(site.servers[0], "k100a");
+  site.start_the_last();
+  ASSERT_EQ(site.rescue().outcome, Outcome::kDone);
+  EXPECT_EQ(site.alice.insert("k100a", "ann", options).outcome, Outcome::kUnknown);
+  EXPECT_TRUE(site.alice.insert("k100a", "bob", with_new_id(site)).ok());
+}
+
+TEST(Salvage, ATrialNamesTheKeysThatAnOlderSoundCopyNeverHad) {
+  DamagedSite site;
+  ASSERT_EQ(site.cluster.move({"k050", "k150"}, site.cluster.data_groups().back()), "");
+  site.cluster.wait(2s);
+  site.servers[2].kill();
+  site.cluster.wait(5s);
+  ASSERT_EQ(site.cluster.move({"k050", "k150"}, kFirstGroup), "");
+  for (const char* key : {"k010", "k020"}) {
+    site.cluster.wait(2s);
+    site.put(key, "later");
+  }
+  KeyRange leaf;
+  for (const size_t server : {0, 1}) site.servers[server].kill();
+  for (const size_t server : {0, 1}) leaf = site.rot(site.servers[server], "k100");
+  site.start_all();
+  EXPECT_THAT(site.rescue(/*accept_data_loss=*/false).message,
+              HasSubstr("It would lose the " + in_words(leaf)));
+  EXPECT_THAT(site.rescue().message, HasSubstr("LOST: the " + in_words(leaf)));
+}
+
 // Has the leader of the first group log a command, whether or not a home would.
 void propose(DamagedSite& site, const pb::Command& command) {
   ASSERT_TRUE(site.alice.get("k000").ok());
@@ -633,7 +674,7 @@ TEST(Salvage, NamesAConditionalWriteToARowThatALoadMayNotHaveReached) {
   EXPECT_THAT(site.rescue().message, HasSubstr(doubt_of("k010a")));
 }
 
-TEST(Salvage, NamesEveryKeyOfAnAtomicAndRunsNoneThatFailedOnALostRow) {
+TEST(Salvage, NamesEveryKeyOfAnAtomicThatALostRowMayHaveDecided) {
   DamagedSite site;
   site.stop_checkpoints();
   const auto atomic = [&](const std::vector<AtomicStep>& steps) {
@@ -647,13 +688,18 @@ TEST(Salvage, NamesEveryKeyOfAnAtomicAndRunsNoneThatFailedOnALostRow) {
             Outcome::kDone);
   ASSERT_EQ(atomic({AtomicStep::put("k030", "new"), AtomicStep::insert("k100", "new")}),
             Outcome::kNo);
+  ASSERT_EQ(atomic({AtomicStep::expect("k030", "old"), AtomicStep::put("k040", "new")}),
+            Outcome::kDone);
   site.cluster.wait(1s);
   site.kill_all();
   site.rot(site.servers[0], "k100");
   site.start_the_last();
   const std::string message = site.rescue().message;
-  for (const char* key : {"k010", "k020", "k030"}) EXPECT_THAT(message, HasSubstr(doubt_of(key)));
-  EXPECT_EQ(site.alice.get("k020").value, "new");
+  for (const char* key : {"k030", "k040", "k100"}) EXPECT_THAT(message, HasSubstr(doubt_of(key)));
+  for (const char* key : {"k010", "k020"}) {
+    EXPECT_THAT(message, testing::Not(HasSubstr(doubt_of(key))));
+    EXPECT_EQ(site.alice.get(key).value, "new");
+  }
   EXPECT_EQ(site.alice.get("k030").value, "old");
 }
 
@@ -719,7 +765,7 @@ TEST(Salvage, OutlastsReadErrorsAfterTheCopiesWereExamined) {
   };
   bool has_failed = false;
   site.cluster.intercept([&](const Message& message) {
-    if (message.control().salvage_request().has_read() && !std::exchange(has_failed, true)) {
+    if (asks_for_rows(message) && !std::exchange(has_failed, true)) {
       set_unreadable(true);
       site.cluster.world().scheduler.after(2s, [&] { set_unreadable(false); });
     }

@@ -1,0 +1,199 @@
+// Salvages in which the copies, between them, have all that the group had.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "sim/damage_story.h"
+
+namespace roamtree::sim {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+std::string account(uint64_t number) { return fmt::format("k{:03}", number); }
+
+// `site.rows` is the exact model.
+class Bank {
+ public:
+  static constexpr int kAccounts = 120;
+
+  explicit Bank(uint64_t seed) : site(Site::settings_for(seed, 500ms)), random(seed) {
+    site.fill(kAccounts, "100");
+  }
+
+  void transfer(uint64_t payer, uint64_t payee) {
+    Transfer& made = transfers_.emplace_back();
+    made.steps = {AtomicStep::add(account(payer), -60, {.min = 0}),
+                  AtomicStep::add(account(payee), 60)};
+    made.options.request_id = site.cluster.new_request_id();
+    made.outcome = std::stoi(site.rows[account(payer)]) >= 60 ? Outcome::kDone : Outcome::kNo;
+    ASSERT_EQ(run(made), made.outcome);
+    if (made.outcome != Outcome::kDone) return;
+    for (const auto& [number, change] : {std::pair(payer, -60), std::pair(payee, 60)}) {
+      site.rows[account(number)] = std::to_string(std::stoi(site.rows[account(number)]) + change);
+    }
+  }
+
+  void trade(int count) {
+    for (; count > 0; count--) {
+      const uint64_t payer = random.below(kAccounts);
+      transfer(payer, (payer + 1 + random.below(kAccounts - 1)) % kAccounts);
+      if (count % 10 != 0) continue;
+      ASSERT_TRUE(site.alice.load({{account(payer), "70"}, {account(payer) + "+", "new"}}).ok());
+      site.rows[account(payer)] = "70";
+      site.rows[account(payer) + "+"] = "new";
+    }
+    site.cluster.wait(2s);
+  }
+
+  void stop_checkpoints_of(SimulatedServer& server) {
+    site.cluster.wait(2s);
+    server.kill();
+    server.settings.replica.checkpoint_age = 1h;
+    server.start();
+    ASSERT_EQ(site.cluster.wait_until_healthy(), "");
+  }
+
+  void lose_leaf(size_t server, uint64_t number) {
+    store::Drive::Store& store = site.servers[server].drive.stores[kFirstGroup];
+    for (const auto& [id, node] : store.nodes) {
+      if (node->is_leaf() && node->find(account(number))) store.rotten = id;
+    }
+  }
+
+  void expect_exact_rescue() {
+    site.start_all();
+    EXPECT_THAT(site.rescue(/*accept_data_loss=*/false).message, Not(HasSubstr("would lose")));
+    const admin::AdminResult result = site.rescue();
+    ASSERT_EQ(result.outcome, Outcome::kDone) << result.message;
+    for (const char* mark : {"LOST", "DOUBTFUL"}) EXPECT_THAT(result.message, Not(HasSubstr(mark)));
+    for (const Transfer& made : transfers_) ASSERT_EQ(run(made), made.outcome);
+    site.expect_to_last();
+  }
+
+  DamagedSite site;
+  Random random;
+
+ private:
+  struct Transfer {
+    std::vector<AtomicStep> steps;
+    AtomicOptions options;
+    Outcome outcome{};
+  };
+
+  Outcome run(const Transfer& made) {
+    std::optional<Result> result;
+    site.alice.host().post([&] {
+      site.alice.engine().atomic(made.steps, made.options,
+                                 [&](Result done) { result = std::move(done); });
+    });
+    return site.cluster.wait_for(result) ? result->outcome : Outcome::kUnknown;
+  }
+
+  std::vector<Transfer> transfers_;
+};
+
+// Leaves of rows and of retry records alike are lost in up to two copies each.
+TEST(Mending, EveryRowAndResultComesBackIfNoLeafIsLostInEveryCopy) {
+  for (uint64_t seed = 1; seed <= 6; seed++) {
+    SCOPED_TRACE(seed);
+    Bank bank(seed);
+    bank.trade(40);
+    bank.site.stop_checkpoints();
+    bank.trade(80);
+    bank.site.kill_all();
+    const store::Drive::Store whole = bank.site.servers[0].drive.stores[kFirstGroup];
+    for (const auto& [id, node] : whole.nodes) {
+      const uint64_t spared = bank.random.below(3);
+      for (uint64_t server = 0; server < 3; server++) {
+        if (server == spared || !node->is_leaf() || !bank.random.chance(0.4)) continue;
+        store::Drive::Store& store = bank.site.servers[server].drive.stores[kFirstGroup];
+        store.nodes.erase(id);
+        store.rotten = id;
+      }
+    }
+    bank.expect_exact_rescue();
+  }
+}
+
+// Each lost leaf changes between the checkpoints, so no other copy has it on its disk.
+TEST(Mending, CopiesWithDifferentCheckpointsMendEachOther) {
+  Bank bank(1);
+  for (SimulatedServer& server : bank.site.servers) {
+    bank.stop_checkpoints_of(server);
+    for (const uint64_t payee : {10, 50, 90})
+      bank.transfer(payee + 15 + bank.random.below(9), payee);
+  }
+  bank.trade(100);
+  bank.site.kill_all();
+  for (size_t server = 0; server < 3; server++) {
+    bank.lose_leaf(server, 10 + 40 * server);
+  }
+  bank.expect_exact_rescue();
+}
+
+// The first copy cannot judge the refused transfer without the leaf that only the second has.
+TEST(Mending, ALaterCheckpointGivesTheLeavesThatHaveNotChanged) {
+  Bank bank(1);
+  bank.transfer(10, 11);
+  bank.stop_checkpoints_of(bank.site.servers[0]);
+  bank.transfer(10, 90);
+  bank.transfer(90, 91);
+  bank.site.cluster.wait(2s);
+  bank.site.kill_all();
+  bank.lose_leaf(0, 10);
+  for (const size_t server : {1, 2}) bank.lose_leaf(server, 90);
+  bank.expect_exact_rescue();
+}
+
+// The earlier copy has lost the payer's balance, and the later ones the payee's.
+TEST(Mending, NamesARowThatEveryCopyWouldHaveToGuess) {
+  Bank bank(1);
+  bank.stop_checkpoints_of(bank.site.servers[0]);
+  bank.transfer(10, 90);
+  bank.site.cluster.wait(2s);
+  bank.site.kill_all();
+  bank.lose_leaf(0, 10);
+  for (const size_t server : {1, 2}) bank.lose_leaf(server, 90);
+  bank.site.start_all();
+  EXPECT_THAT(bank.site.rescue().message, HasSubstr(R"(DOUBTFUL: the keys from "k090" to)"));
+  bank.site.put(account(90), "160");
+  bank.site.expect_every_row();
+}
+
+TEST(Mending, ALeafThatIsOldInOneCopyComesFromAnother) {
+  Bank bank(1);
+  const store::Drive::Store before = bank.site.servers[0].drive.stores[kFirstGroup];
+  for (const uint64_t number : {10, 50, 90}) bank.site.put(account(number), "500");
+  bank.site.cluster.wait(2s);
+  bank.site.stop_checkpoints();
+  bank.trade(50);
+  bank.site.kill_all();
+  for (size_t server = 0; server < 3; server++) {
+    store::Drive::Store& store = bank.site.servers[server].drive.stores[kFirstGroup];
+    for (const auto& [id, node] : before.nodes) {
+      if (node->is_leaf() && node->find(account(10 + 40 * server))) store.nodes[id] = node;
+    }
+    store.rotten = NodeId{1};
+  }
+  bank.expect_exact_rescue();
+}
+
+TEST(Mending, ALeafUnderALostInnerNodeComesFromAnotherCopy) {
+  Bank bank(1);
+  bank.site.stop_checkpoints();
+  for (const uint64_t payer : {10, 50, 90}) bank.transfer(payer, payer + 20);
+  bank.site.cluster.wait(1s);
+  bank.site.kill_all();
+  for (size_t server = 0; server < 3; server++) {
+    store::Drive::Store& store = bank.site.servers[server].drive.stores[kFirstGroup];
+    for (const uint32_t level : {0, 1}) {
+      bank.site.rot(bank.site.servers[server], account(10 + 40 * server), level);
+      store.nodes.erase(store.rotten.value());
+    }
+  }
+  bank.expect_exact_rescue();
+}
+
+}  // namespace
+}  // namespace roamtree::sim
