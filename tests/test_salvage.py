@@ -1,10 +1,12 @@
 """Damage that no sound replica can repair, and damage that nothing but the scrub would find."""
 
 import re
+import shutil
 
 import pytest
 from harness import BAD_INPUT, PATIENTLY, UNKNOWN, wait_until
 from test_disk_faults import committed_entries
+from test_orphans import back_up_orphans
 
 # So few that they stay in one group.
 ROWS = {f"k{number:05}": f"value-{number:05}-{'v' * 50}" for number in range(1000)}
@@ -48,17 +50,21 @@ def await_quarantine(fleet):
     fleet.await_status(lambda status: any("run `roamtree rescue`" in note for note in status["notes"]))
 
 
+def leave_one_damaged_copy(fleet, last):
+    fleet.kill(*fleet.servers)
+    rot(last, "k00500")
+    last.start()
+    await_quarantine(fleet)
+    fleet.await_status(lambda status: any(s["replicas"] == len(status["groups"]) for s in status["servers"]))
+
+
 @pytest.mark.sanitized
 def test_the_last_copy_loses_only_its_damaged_leaf(new_fleet):
     fleet = checkpointed_fleet(new_fleet)
     last, *lost = fleet.servers
     fleet("put", "k-logged", "after the checkpoint")
     fleet("verify", *PATIENTLY)
-    fleet.kill(*fleet.servers)
-    rot(last, "k00500")
-    last.start()
-    await_quarantine(fleet)
-    fleet.await_status(lambda status: any(s["replicas"] == len(status["groups"]) for s in status["servers"]))
+    leave_one_damaged_copy(fleet, last)
 
     rescue = ["rescue", "--lost", ",".join(map(str, lost)), *PATIENTLY]
     assert "It would lose the keys from" in fleet(*rescue, expect=BAD_INPUT).stderr
@@ -76,11 +82,7 @@ def test_the_last_copy_loses_only_its_damaged_leaf(new_fleet):
 def test_a_copy_that_cannot_be_read_is_not_an_empty_one(new_fleet):
     fleet = checkpointed_fleet(new_fleet)
     last, *lost = fleet.servers
-    fleet.kill(*fleet.servers)
-    rot(last, "k00500")
-    last.start()
-    await_quarantine(fleet)
-    fleet.await_status(lambda status: any(s["replicas"] == len(status["groups"]) for s in status["servers"]))
+    leave_one_damaged_copy(fleet, last)
     [copy] = last.disk.glob("quarantine/*.lmdb")
     outage = copy.with_suffix(".lmdb.bad-all")
     outage.touch()
@@ -109,6 +111,36 @@ def test_three_copies_damaged_in_different_places_lose_nothing(new_fleet):
     fleet.await_health()
     assert rows_of(fleet) == ROWS
     fleet("verify", *PATIENTLY)
+
+
+def test_a_logged_refill_does_not_replace_the_rows_of_a_damaged_leaf(new_fleet, new_cluster, tmp_path):
+    other = new_cluster()
+    other("load", "-", *PATIENTLY, stdin="".join(f"{key}\tfree\n" for key in ROWS))
+    other("backup", tmp_path / "backup", *PATIENTLY)
+    fleet = checkpointed_fleet(new_fleet)
+    last, *lost = fleet.servers
+    fleet("restore", tmp_path / "backup", "--only-absent", *PATIENTLY)
+    fleet("verify", *PATIENTLY)
+    leave_one_damaged_copy(fleet, last)
+    fleet("rescue", "--lost", ",".join(map(str, lost)), "--accept-data-loss", *PATIENTLY)
+    rows = rows_of(fleet)
+    assert rows.items() <= ROWS.items() and len(rows) > len(ROWS) - 100
+
+
+def test_a_backup_of_orphans_replaces_no_keys_that_they_lack(new_fleet, new_cluster, tmp_path):
+    fleet = checkpointed_fleet(new_fleet)
+    last = fleet.servers[0]
+    leave_one_damaged_copy(fleet, last)
+    shutil.copytree(last.disk / "quarantine", last.disk / "orphans")
+    assert "which hold only the keys" in back_up_orphans([last], tmp_path / "backup").stderr
+
+    other = new_cluster()
+    other("put", "k00500", "kept", *PATIENTLY)
+    assert "--only-absent" in other("restore", tmp_path / "backup", "--replace", expect=BAD_INPUT).stderr
+    other("restore", tmp_path / "backup", "--replace", "--from", "k00000", "--to", "k00001", *PATIENTLY)
+    assert rows_of(other) == {"k00000": ROWS["k00000"], "k00500": "kept"}
+    other("restore", tmp_path / "backup", "--only-absent", *PATIENTLY)
+    assert len(rows_of(other)) > len(ROWS) - 100
 
 
 def test_the_scrub_finds_damage_that_nothing_reads(new_fleet):

@@ -9,6 +9,7 @@
 #include "base/serialize.h"
 #include "cli/failure.h"
 #include "client/call.h"
+#include "routing/routes.h"
 
 namespace roamtree::cli {
 namespace {
@@ -18,6 +19,7 @@ constexpr uint32_t kVersionWithoutDates = 1;
 constexpr uint32_t kVersionWithDates = 2;
 constexpr uint32_t kVersionWithRange = 3;
 constexpr uint32_t kVersionOfOneInstant = 4;
+constexpr uint32_t kVersionWithGaps = 5;
 constexpr std::string_view kDatesMark = "dates\n";
 constexpr size_t kIntervalBytes = 2 * sizeof(uint64_t);
 // A block ends with the first row that takes it past this.
@@ -40,7 +42,8 @@ uint64_t checksum_of(std::string_view bytes, uint64_t previous) {
 }
 
 // The oldest that will do, so that older programs can restore as much as possible.
-uint32_t version_for(const KeyRange& range) {
+uint32_t version_for(const KeyRange& range, const KeyRanges& gaps) {
+  if (!gaps.empty()) return kVersionWithGaps;
   return range == KeyRange() ? kVersionWithDates : kVersionWithRange;
 }
 
@@ -52,12 +55,21 @@ std::string framed(const std::string& block, uint64_t& checksum) {
 
 }  // namespace
 
-BackupWriter::BackupWriter(ByteSink sink, const KeyRange& range)
+BackupWriter::BackupWriter(ByteSink sink, const KeyRange& range, const KeyRanges& gaps)
     : sink_(std::move(sink)),
-      checksum_(checksum_of(preamble(version_for(range)), 0)),
+      checksum_(checksum_of(preamble(version_for(range, gaps)), 0)),
       rows_(block_) {
-  sink_(preamble(version_for(range)));
-  if (version_for(range) != kVersionWithRange) return;
+  const uint32_t version = version_for(range, gaps);
+  sink_(preamble(version));
+  if (version == kVersionWithGaps) {
+    pb::BackupHeader header;
+    header.set_low(range.low);
+    header.set_high(range.high);
+    *header.mutable_gaps() = routing::to_routes(gaps);
+    block_ = serialize(header);
+    sink_(close_block());
+  }
+  if (version != kVersionWithRange) return;
   for (const std::string& bound : {range.low, range.high}) {
     block_ = bound;
     sink_(close_block());
@@ -106,18 +118,21 @@ BackupReader::BackupReader(std::istream& input, std::string name, std::ostream* 
     throw bad_input("{} is not a backup; if it came from dump, give it to load.", name_);
   }
   version_ = tree::load<uint32_t>(read(sizeof version_).data());
-  if (version_ < kVersionWithoutDates || version_ > kVersionOfOneInstant) {
+  if (version_ < kVersionWithoutDates || version_ > kVersionWithGaps) {
     throw bad_input(
         "{} is in backup format {}, and this program reads up to {}; use a newer roamtree.", name_,
-        version_, kVersionOfOneInstant);
+        version_, kVersionWithGaps);
   }
   place_.checksum = checksum_of(preamble(version_), 0);
-  place_.is_plain = version_ < kVersionOfOneInstant;
+  place_.is_plain = version_ != kVersionOfOneInstant;
   if (version_ == kVersionWithRange) {
     for (std::string* bound : {header_.mutable_low(), header_.mutable_high()}) {
       read_block();
       *bound = block_;
     }
+  } else if (version_ == kVersionWithGaps) {
+    read_block();
+    if (!header_.ParseFromString(block_)) refuse("has no header");
   } else if (!place_.is_plain) {
     read_message();
     header_ = message_.header();

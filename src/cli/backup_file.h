@@ -11,7 +11,7 @@
 #include <optional>
 #include <string>
 
-#include "base/keys.h"
+#include "base/key_ranges.h"
 #include "proto/backup.pb.h"
 #include "roamtree/client.h"
 #include "tree/rows.h"
@@ -23,7 +23,8 @@ using ByteSink = std::function<void(std::string_view)>;
 // Writes a plain scan.
 class BackupWriter {
  public:
-  explicit BackupWriter(ByteSink sink, const KeyRange& range = {});
+  // The file says nothing of the keys in `gaps`.
+  explicit BackupWriter(ByteSink sink, const KeyRange& range = {}, const KeyRanges& gaps = {});
 
   void add(const Row& row);
   // Writes the end mark and the dates, without which the output is not a valid backup.

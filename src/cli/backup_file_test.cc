@@ -163,7 +163,7 @@ TEST(BackupFile, NoticesAMissingBlock) {
 
 TEST(BackupFile, SaysWhatElseAFileIs) {
   EXPECT_THAT(problem_of("k\tv\n"), HasSubstr("not a backup"));
-  EXPECT_THAT(problem_of(std::string("roamtree backup\n\5\0\0\0", 20)), HasSubstr("newer"));
+  EXPECT_THAT(problem_of(std::string("roamtree backup\n\6\0\0\0", 20)), HasSubstr("newer"));
   EXPECT_THAT(problem_of(join(pieces_of({{"", "no key"}}))), HasSubstr("malformed"));
 }
 

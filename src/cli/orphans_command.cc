@@ -1,8 +1,10 @@
 // `roamtree backup-orphans`: makes a backup of the replicas that servers have set aside, so that
 // `restore` can refill the keys for which a rescue found no owner.
 //
-// The replicas may be of any groups and ages. Each key is taken from the copy that has it at the
-// latest epoch, and among those from the one whose log is longest. The files are only read.
+// The replicas may be of any groups and ages. Within one era, each range is taken from the copy
+// that has it at the latest epoch, and among those from the one whose log is longest. A rescue may
+// have emptied a range, so a row of an earlier era is saved unless a later era has a row with that
+// key. The files are only read.
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
@@ -12,6 +14,7 @@
 #include <map>
 #include <set>
 
+#include "admin/ownership_check.h"
 #include "cli/backup_file.h"
 #include "cli/commands.h"
 #include "cli/failure.h"
@@ -91,15 +94,15 @@ void open_all(const std::set<store::Path>& notes, std::deque<Orphan>& orphans) {
         !opened.read_error.ok()) {
       throw orphan.unreadable();
     }
-    if (!orphan.group.lost().empty() || opened.may_hold_old_nodes || has_lost_its_log ||
-        orphan.remains.usable_end() < orphan.remains.end) {
+    if (orphan.group.has_holes() || !orphan.group.doubtful().empty() || opened.may_hold_old_nodes ||
+        has_lost_its_log || orphan.remains.usable_end() < orphan.remains.end) {
       print_aside(fmt::format(
           "The replica of {} is damaged, so it may lack rows or have old ones.\n", note.string()));
     }
   }
 }
 
-// Returns holdings that do not overlap, in the order of their keys.
+// Returns the latest first. Those of one era do not overlap.
 std::vector<Holding> choose_newest(std::deque<Orphan>& orphans) {
   std::vector<Holding> branches;
   for (Orphan& orphan : orphans) {
@@ -111,52 +114,160 @@ std::vector<Holding> choose_newest(std::deque<Orphan>& orphans) {
     return std::pair(branch.epoch, branch.orphan->remains.usable_end());
   });
   std::vector<Holding> chosen;
-  KeyRanges taken;
+  std::map<Era, KeyRanges> taken_by_era;
   for (const Holding& branch : branches) {
+    KeyRanges& taken = taken_by_era[era_of(branch.epoch)];
     const KeyRanges sound = intersection_of({branch.keys}, branch.orphan->group.sound());
     for (const KeyRange& keys : difference_of(sound, taken)) {
       chosen.push_back({keys, branch.epoch, branch.orphan});
     }
     taken = union_of(taken, sound);
   }
-  std::ranges::sort(chosen, {}, [](const Holding& holding) { return holding.keys.low; });
   return chosen;
 }
 
-uint64_t copy_rows(const Holding& holding, BackupWriter& backup) {
-  uint64_t count = 0;
-  KeyRange rest = holding.keys;
-  do {
-    const std::optional<pb::SalvagedRows> found =
-        holding.orphan->group.rows_in(rest, kBytesPerRead);
-    if (!found) throw holding.orphan->unreadable();
-    for (tree::RowReader rows(found->rows()); const auto row = rows.next(); count++) {
-      Row copy{std::string(row->key), std::string(row->value)};
-      if (row->expiry != tree::kNoExpiry)
-        copy.expires_at = WallTime(std::chrono::milliseconds(row->expiry));
-      backup.add(copy);
+// The replicas to read for each stretch of keys, the latest first, by the stretch's low end.
+std::map<std::string, std::vector<Orphan*>> divide(const std::vector<Holding>& holdings) {
+  std::map<std::string, std::vector<Orphan*>> stretches = {{"", {}}};
+  for (const Holding& holding : holdings) {
+    stretches.try_emplace(holding.keys.low);
+    stretches.try_emplace(holding.keys.high);
+  }
+  for (const Holding& holding : holdings) {
+    for (auto each = stretches.find(holding.keys.low);
+         each != stretches.end() && holding.keys.contains(each->first); ++each) {
+      each->second.push_back(holding.orphan);
     }
-    rest.low = found->range().high();
-  } while (rest.low != rest.high);
-  return count;
+  }
+  return stretches;
 }
+
+Row row_of(std::string_view key, std::string_view value, uint64_t expiry_ms) {
+  Row row{std::string(key), std::string(value)};
+  if (expiry_ms != tree::kNoExpiry) row.expires_at = WallTime(std::chrono::milliseconds(expiry_ms));
+  return row;
+}
+
+class RowCopier {
+ public:
+  RowCopier(const std::deque<Orphan>& orphans, BackupWriter& backup) : backup_(backup) {
+    for (const Orphan& orphan : orphans) {
+      for (const pb::CommitRecord& commit : orphan.group.state().intents().commits()) {
+        committed_attempts_.insert(commit.attempt());
+      }
+    }
+  }
+
+  void copy(KeyRange rest, const std::vector<Orphan*>& sources) {
+    do {
+      Rows merged;
+      std::string end = rest.high;
+      std::set<std::string> older;
+      for (Orphan* source : sources) {
+        for (auto& [key, row] : read(*source, rest.low, end)) {
+          if (merged.emplace(key, std::move(row)).second && source != sources[0]) older.insert(key);
+        }
+      }
+      for (const auto& [key, row] : merged) {
+        if (!is_below(key, end)) break;
+        backup_.add(row);
+        rows_++;
+        older_rows_ += older.count(key);
+      }
+      rest.low = end;
+    } while (rest.low != rest.high);
+  }
+
+  uint64_t rows() const { return rows_; }
+
+  void print_doubts() const {
+    for (const std::string& doubt : doubts_) print_aside(doubt);
+    if (older_rows_ == 0) return;
+    print_aside(fmt::format(
+        "{} rows are from before a rescue, and a later replica lacks them. The rescue lost them, "
+        "or they have been deleted since.\n",
+        older_rows_));
+  }
+
+ private:
+  using Rows = std::map<std::string, Row>;
+
+  // Lowers `end` if the rows up to there are too many.
+  Rows read(Orphan& source, const std::string& low, std::string& end) {
+    const std::optional<pb::SalvagedRows> found = source.group.rows_in({low, end}, kBytesPerRead);
+    if (!found) throw source.unreadable();
+    end = found->range().high();
+    Rows rows;
+    for (tree::RowReader reader(found->rows()); const auto row = reader.next();) {
+      rows.emplace(row->key, row_of(row->key, row->value, row->expiry));
+    }
+    for (const pb::Pin& pin : source.group.state().intents().pins()) {
+      if (Position{pin.key()}.within(low, end)) resolve(pin, rows);
+    }
+    return rows;
+  }
+
+  // A write that spans groups is confirmed while its changes are still pins (group/intents.h).
+  void resolve(const pb::Pin& pin, Rows& rows) {
+    if (pin.change() == pb::Pin::NONE) return;
+    if (!committed_attempts_.contains(pin.attempt().id())) {
+      doubts_.insert(fmt::format(
+          "DOUBTFUL: the backup leaves out a write that would {} \"{}\"{}. It took effect if its "
+          "step on \"{}\" did.\n",
+          pin.change() == pb::Pin::PUT     ? "set"
+          : pin.change() == pb::Pin::ERASE ? "erase"
+                                           : "touch",
+          escape(pin.key()),
+          pin.change() == pb::Pin::PUT ? fmt::format(" to \"{}\"", escape(pin.value())) : "",
+          escape(pin.attempt().deciding_key())));
+    } else if (pin.change() == pb::Pin::PUT) {
+      rows[pin.key()] = row_of(pin.key(), pin.value(), pin.expiry_ms());
+    } else if (pin.change() == pb::Pin::ERASE) {
+      rows.erase(pin.key());
+    } else if (const auto row = rows.find(pin.key()); row != rows.end()) {
+      row->second = row_of(pin.key(), row->second.value, pin.expiry_ms());
+    }
+  }
+
+  BackupWriter& backup_;
+  std::set<uint64_t> committed_attempts_;
+  std::set<std::string> doubts_;
+  uint64_t rows_ = 0;
+  uint64_t older_rows_ = 0;
+};
 
 void back_up_orphans(const std::vector<std::string>& folders) {
   std::deque<Orphan> orphans;
   open_all(notes_in(folders), orphans);
-  BackupWriter backup(print);
-  uint64_t rows = 0;
+  const std::vector<Holding> holdings = choose_newest(orphans);
+  KeyRanges held;
   group::DateSet used;
-  for (const Holding& holding : choose_newest(orphans)) {
-    rows += copy_rows(holding, backup);
+  for (const Holding& holding : holdings) {
+    held = union_of(held, {holding.keys});
     used.add(group::DateSet(holding.orphan->group.state().used_dates(), kMostDateIntervals),
              kMostDateIntervals);
+  }
+
+  const KeyRanges gaps = difference_of({KeyRange{}}, held);
+  BackupWriter backup(print, KeyRange{}, gaps);
+  RowCopier copier(orphans, backup);
+  const auto stretches = divide(holdings);
+  for (auto each = stretches.begin(); each != stretches.end();) {
+    const auto& [low, sources] = *each++;
+    copier.copy({low, each == stretches.end() ? "" : each->first}, sources);
   }
   pb::DateSet dates;
   used.save(dates);
   backup.finish(dates);
   flush_output();
-  print_aside(fmt::format("Saved {} rows from {} replicas.\n", rows, orphans.size()));
+
+  copier.print_doubts();
+  std::string ranges;
+  for (const KeyRange& range : gaps.empty() ? KeyRanges{} : held) {
+    ranges += (ranges.empty() ? ", which hold only the keys " : ", and ") + admin::in_words(range);
+  }
+  print_aside(
+      fmt::format("Saved {} rows from {} replicas{}.\n", copier.rows(), orphans.size(), ranges));
 }
 
 }  // namespace

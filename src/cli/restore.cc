@@ -188,6 +188,14 @@ std::unique_ptr<CheckedBackup> check_file(const RestoreRequest& request) {
   if (backup->header().has_since_ms()) {
     throw bad_input("{} holds only some changes; give its folder, and --at.", request.path);
   }
+  for (const pb::Route& gap : backup->header().gaps()) {
+    if (request.replace && !intersection_of({request.range()}, {{gap.low(), gap.high()}}).empty()) {
+      throw bad_input(
+          "{} says nothing of some of those keys, which --replace would erase; give --only-absent, "
+          "or --from and --to within a range that backup-orphans printed.",
+          request.path);
+    }
+  }
   const uint64_t time_ms = backup->instant().time_ms();
   if (request.at_ms && (time_ms == 0 || time_ms > *request.at_ms)) {
     throw bad_input("{} holds no instant up to that time; leave out --at.", request.path);
