@@ -137,7 +137,7 @@ def without_its_dates(saved):
     (lambda saved: saved[:-12], "cut short"),
     (without_its_dates, "cut short"),
     (lambda saved: saved[:-100] + bytes([saved[-100] ^ 1]) + saved[-99:], "damaged"),
-    (lambda saved: saved[:16] + b"\5" + saved[17:], "newer"),
+    (lambda saved: saved[:16] + b"\6" + saved[17:], "newer"),
 ], ids=["truncated", "cut before its dates", "flipped", "newer"])
 def test_an_unsound_backup_stores_nothing(cluster, key, tmp_path, damage, words, flags):
     cluster("load", "-", stdin=lines((f"{key}{n}".encode(), bytes(10_000)) for n in range(200)))
