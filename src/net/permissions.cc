@@ -119,6 +119,7 @@ constexpr Permission kPermissions[] = {
     {kOperator, "SalvageRequest", "ask mend examine_replica"},
     {kOperator, "MendingQuestion", "asker donor topic is_settled checkpoint next_version"},
     {kOperator, "MendingQuestion", "first_node tree range"},
+    {kOperator, "MendingQuestion.Topic", "VERSIONS ROWS"},
     {kOperator, "MendingReply", "question versions next_node rows unknown doubtful"},
     {kOperator, "MendingReply", "may_hold_old_nodes"},
     {kOperator, "MendingReply.NodeVersion", "node version"},
