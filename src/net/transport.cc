@@ -355,7 +355,11 @@ void Transport::serialize(const Peer& peer, LinkId link, pb::Packet& packet) {
 }
 
 void Transport::transmit(LinkId link) {
-  links_[link].padding.note_sent(outgoing_.size(), flushed_at_);
+  LinkState& state = links_[link];
+  if (filter_ && state.restricted && state.restricted->prefixes != nullptr) {
+    filter_(*state.restricted->prefixes, outgoing_);
+  }
+  state.padding.note_sent(outgoing_.size(), flushed_at_);
   network_.send(link, outgoing_);
   meter_.note_packet();
   traffic_.packets_sent++;

@@ -11,6 +11,7 @@
 // caller's answers may go back through one, and must not cost the two servers their link.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -35,6 +36,10 @@ class Transport final : public PacketOpener {
 
   // From now on, every packet says that this server is about to stop.
   void set_leaving() { leaving_ = true; }
+
+  // From now on, this may change each encoded packet for a certificate that has prefixes.
+  using Filter = std::function<void(const Prefixes&, std::string& packet)>;
+  void set_filter(Filter filter) { filter_ = std::move(filter); }
 
   // The packet that `peer` will get at the next flush.
   pb::Packet& to(PeerId peer, flow::Urgency urgency = flow::Urgency::kAtOnce);
@@ -114,6 +119,7 @@ class Transport final : public PacketOpener {
 
   const TransportSettings settings_;
   bool leaving_ = false;
+  Filter filter_;
   // What the planner has published, and what this process keeps to on all its links.
   Duration cluster_gap_{};
   Duration gap_{};

@@ -11,7 +11,7 @@
 //    prefixes. So the holder keeps no mirrors. A relay's mirror still answers its reads, row by
 //    row.
 //
-// Whatever is not named in prefix_check.cc is refused.
+// Whatever is not named in prefix_check.cc is refused. prefix_view.h hides other keys in routes.
 #pragma once
 
 #include <optional>

@@ -7,6 +7,7 @@
 #include "home/maintenance.h"
 #include "home/stream_memory.h"
 #include "server/prefix_check.h"
+#include "server/prefix_view.h"
 #include "store/bytes.h"
 #include "walk/continuation.h"
 #include "walk/operation.h"
@@ -65,6 +66,7 @@ Server::Server(const ServerSettings& settings, Network& network, const Clock& cl
              control_plane_.planner_advice()),
       operation_admission_(clock_, settings.max_operations_per_turn, settings.max_admission_time),
       control_admission_(clock_, random, settings.max_control_time) {
+  transport_.set_filter(hide_boundaries);
   control_plane_.set_describer(std::bind_front(&Server::describe_self, this));
   control_plane_.set_load_meter(homes_.load_meter());
   const std::string note = disk.load_clock_note();
@@ -143,7 +145,8 @@ void Server::take_witnessed_replies() {
 }
 
 void Server::drop_forbidden_control(LinkId from, pb::Packet& packet) {
-  for (const pb::ControlMessage& message : packet.control()) {
+  for (pb::ControlMessage& message : *packet.mutable_control()) {
+    translate_places(*network_.principal_of(from)->prefixes, message);
     if (const std::optional<std::string> deed = find_forbidden_with_prefixes(message)) {
       access_log_.note_refusal(network_.owner_of(from), *deed);
       return packet.clear_control();
@@ -191,6 +194,7 @@ void Server::admit(const Source& source, pb::Continuation& continuation, bool ba
   }
   if (!walk::is_well_formed(continuation)) return walker.refuse(continuation, pb::Reply::MALFORMED);
   if (source.prefixes != nullptr && refuse_if_forbidden(source, continuation)) return;
+  if (source.prefixes != nullptr) translate_places(*source.prefixes, continuation);
   if (bulk_lane_.take(continuation)) return;
   if (!is_counted_on_arrival(continuation)) return walker.arrive(continuation);
   const flow::Timing timing(transport_.meter(), walk::changes_state(continuation)
