@@ -81,6 +81,10 @@ inline constexpr FeatureLevel kCancellationsByKey{7};
 // Retry records hold fingerprints in which no two differences can cancel (group/fingerprint.h).
 inline constexpr FeatureLevel kUnseededFingerprints{3};
 
+// A record that may hold other keys' values knows its request by a digest that cannot be forged
+// (group/request_id_table.h).
+inline constexpr FeatureLevel kRequestDigests{7};
+
 // A group whose time is right can drop the retry records of a wrong time (group/retry_records.h).
 inline constexpr FeatureLevel kPurgeAhead{3};
 
@@ -98,6 +102,9 @@ inline constexpr FeatureLevel kSharedResolutions{5};
 
 // Count, and the operations that travel from home to home (walk/travel.h).
 inline constexpr FeatureLevel kTravel{4};
+
+// What the library adds to a claim has room beyond the limits that its caller must keep to.
+inline constexpr FeatureLevel kRoomForClaims{7};
 
 // Whoever ships a read may ask a follower to confirm its home (walk/witnesses.h).
 inline constexpr FeatureLevel kWitnesses{5};

@@ -1,2 +1,2 @@
 # Every replica must apply the same, so nothing here may reach the network, the disk or Raft.
-roamtree_layer(group USES roamtree_walk WITHOUT net store raft replica balance client)
+roamtree_layer(group USES roamtree_walk OpenSSL::Crypto WITHOUT net store raft replica balance client)

@@ -85,7 +85,8 @@ Verdict Evaluation::read_rows(uint64_t now_ms) {
   return is_pinned ? Verdict::kHeldUp : Verdict::kPassed;
 }
 
-Verdict Evaluation::run(uint64_t now_ms, uint64_t holds_from_ms, pb::StepResults& results) {
+Verdict Evaluation::run(uint64_t now_ms, uint64_t holds_from_ms, FeatureLevel level,
+                        pb::StepResults& results) {
   if (const Verdict verdict = read_rows(now_ms); verdict != Verdict::kPassed) return verdict;
   size_t output_bytes = 0;
   for (const Step& step : steps_) {
@@ -97,7 +98,7 @@ Verdict Evaluation::run(uint64_t now_ms, uint64_t holds_from_ms, pb::StepResults
       output.mutable_value()->assign(*key.value);
       output.set_expiry_ms(key.expiry_ms);
       output_bytes += key.value->size();
-      if (output_bytes > kMaxResultBytes) cause = Failure::RESULT_TOO_LARGE;
+      if (output_bytes > walk::most_output_bytes(level)) cause = Failure::RESULT_TOO_LARGE;
     }
     if (!cause) continue;
     results.clear_outputs();

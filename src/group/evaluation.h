@@ -56,7 +56,8 @@ class Evaluation {
   void add(uint32_t index, const walk::StepView& step, OwnedBranch& owned);
   // Runs the steps, at the group's time, and adds their outputs or a failure to `results`. New
   // holds begin at `holds_from_ms`.
-  Verdict run(uint64_t now_ms, uint64_t holds_from_ms, pb::StepResults& results);
+  Verdict run(uint64_t now_ms, uint64_t holds_from_ms, FeatureLevel level,
+              pb::StepResults& results);
   // Their values are valid until the group's nodes next change.
   const std::vector<Key>& keys() const { return keys_; }
 

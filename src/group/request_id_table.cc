@@ -1,11 +1,16 @@
 #include "group/request_id_table.h"
 
-#include <algorithm>
+#include <openssl/evp.h>
 
+#include <algorithm>
+#include <array>
+
+#include "base/check.h"
 #include "base/serialize.h"
 #include "base/uuid.h"
 #include "group/fingerprint.h"
 #include "tree/rows.h"
+#include "walk/operation.h"
 
 namespace roamtree::group::request_id_table {
 namespace {
@@ -29,6 +34,17 @@ std::string fingerprint_bytes(const LoggedWrite& write, FeatureLevel level) {
   std::string bytes(kFingerprintBytes, '\0');
   tree::put_fixed(bytes.data(), fingerprint(write, level));
   return bytes;
+}
+
+// The value holds every key that the write names. The fingerprint covers the rest.
+std::string digest_of(const LoggedWrite& write) {
+  constexpr size_t kDigestBytes = 16;
+  static const EVP_MD* const sha256 = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  const std::string request = std::to_string(write.kind) + ' ' + std::string(write.value);
+  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+  RT_CHECK(EVP_Digest(request.data(), request.size(), digest.data(), nullptr, sha256, nullptr) ==
+           1);
+  return {digest.begin(), digest.begin() + kDigestBytes};
 }
 
 }  // namespace
@@ -65,7 +81,12 @@ std::vector<std::string> row_values(const LoggedWrite& write, FeatureLevel level
                                     const pb::WriteResult& result) {
   const std::string fingerprint = fingerprint_bytes(write, level);
   const std::string& value = result.value();
-  if (value.size() <= kMaxValueBytes) return {fingerprint + serialize(result)};
+  // Two messages that are joined parse as one.
+  pb::WriteResult digest;
+  if (level >= kRequestDigests && walk::traits_of(write.kind).reach == walk::Reach::kNamedKeys) {
+    digest.set_request_digest(digest_of(write));
+  }
+  if (value.size() <= kMaxValueBytes) return {fingerprint + serialize(result) + serialize(digest)};
   std::vector<std::string> rows;
   pb::WriteResult piece = result;
   piece.set_further_rows((value.size() - 1) / kMaxValueBytes);
@@ -73,6 +94,7 @@ std::vector<std::string> row_values(const LoggedWrite& write, FeatureLevel level
     piece.set_value(value.substr(at, kMaxValueBytes));
     rows.push_back(fingerprint + serialize(piece));
   }
+  rows.front() += serialize(digest);
   return rows;
 }
 
@@ -82,7 +104,14 @@ bool read_result(std::string_view row_value, const LoggedWrite& write, pb::Write
   };
   if (std::ranges::none_of(kFingerprintLevels, matches)) return false;
   row_value.remove_prefix(kFingerprintBytes);
-  return result.ParseFromArray(row_value.data(), static_cast<int>(row_value.size()));
+  if (!result.ParseFromArray(row_value.data(), static_cast<int>(row_value.size()))) return false;
+  if (!result.request_digest().empty() && result.request_digest() != digest_of(write)) {
+    // The refusal would carry it otherwise.
+    result.Clear();
+    return false;
+  }
+  result.clear_request_digest();
+  return true;
 }
 
 std::string change_result(std::string_view row_value,

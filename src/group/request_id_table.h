@@ -4,6 +4,10 @@
 // may be more than fit in memory. The records are therefore rows of further trees
 // (id_generations.h). They are sorted by the key that was written, so that they can move with that
 // key. These functions give the format of the rows.
+//
+// Whoever may use a key shares its request IDs, and could forge a fingerprint (fingerprint.h). So
+// the record of a write to several keys, whose result may tell of the others, also has a SHA-256
+// digest.
 #pragma once
 
 #include <absl/functional/function_ref.h>

@@ -51,7 +51,7 @@ Verdict StepRun::decide(const LoggedWrite& write, std::string_view steps, uint64
   if (!add_local_steps(steps)) return Verdict::kHeldUp;
 
   holds_from_ms_ = common_start(std::max(now_ms, write.ttl_from_ms), decision_.holds_from_ms());
-  Verdict verdict = evaluation_.run(now_ms, holds_from_ms_, results_);
+  Verdict verdict = evaluation_.run(now_ms, holds_from_ms_, level_, results_);
   if (verdict == Verdict::kPassed && !has_small_result(steps)) verdict = Verdict::kFailed;
   if (verdict == Verdict::kFailed) erase_expired_rows();
   if (verdict != Verdict::kPassed) return verdict;
@@ -84,12 +84,22 @@ bool StepRun::has_small_result(std::string_view steps) {
   std::sort(outputs.pointer_begin(), outputs.pointer_end(),
             [](const auto* a, const auto* b) { return a->step() < b->step(); });
   size_t bytes = 0;
+  // A claim at a border reads back the row that its first step inserts, for the library's own use.
+  std::string_view uncounted_key;
   walk::StepReader reader(steps);
   for (auto output = outputs.begin(); output != outputs.end();) {
     const std::optional<walk::StepView> step = reader.next();
     if (!step) break;
+    if (reader.index() == 0 && step->kind == walk::StepKind::kInsert && level_ >= kRoomForClaims) {
+      uncounted_key = step->key;
+    }
     if (reader.index() != output->step()) continue;
-    bytes += step->key.size() + (output++)->value().size();
+    const size_t row_bytes = step->key.size() + (output++)->value().size();
+    if (step->key == uncounted_key) {
+      uncounted_key = {};
+      continue;
+    }
+    bytes += row_bytes;
     if (bytes <= kMaxResultBytes) continue;
     outputs.Clear();
     results_.mutable_failure()->set_step(reader.index());
@@ -155,7 +165,8 @@ Verdict StepRun::prepare(const LoggedWrite& write, uint64_t now_ms) {
     }
   }
   const uint64_t holds_from_ms = std::max(now_ms, write.ttl_from_ms);
-  const Verdict verdict = evaluation_.run(now_ms, holds_from_ms, *part_result_.mutable_results());
+  const Verdict verdict =
+      evaluation_.run(now_ms, holds_from_ms, level_, *part_result_.mutable_results());
   erase_expired_rows();
   if (verdict != Verdict::kPassed) return verdict;
 

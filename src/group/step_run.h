@@ -20,11 +20,13 @@ namespace roamtree::group {
 
 class StepRun {
  public:
-  StepRun(tree::NodeSource& nodes, OwnedBranches& branches, Intents& intents, const Marks& marks)
+  StepRun(tree::NodeSource& nodes, OwnedBranches& branches, Intents& intents, const Marks& marks,
+          const FeatureLevel& level)
       : nodes_(nodes),
         branches_(branches),
         intents_(intents),
         marks_(marks),
+        level_(level),
         evaluation_(nodes, intents) {}
 
   // Runs those of the packed steps that the write's decision, if it has one, has not had run
@@ -80,6 +82,7 @@ class StepRun {
   OwnedBranches& branches_;
   Intents& intents_;
   const Marks& marks_;
+  const FeatureLevel& level_;
 
   // All of these are reused from one run to the next.
   Evaluation evaluation_;

@@ -123,7 +123,7 @@ class WriteApplier {
   ChangeStream& stream_;
   UntouchedSlices& untouched_slices_;
 
-  StepRun step_run_{nodes_, owned_branches_, intents_, marks_};
+  StepRun step_run_{nodes_, owned_branches_, intents_, marks_, level_};
 };
 
 }  // namespace roamtree::group

@@ -5,6 +5,15 @@
 
 namespace roamtree::walk {
 
+bool needs_room_for_claims(const pb::Continuation& continuation) {
+  const pb::Write& write = continuation.write();
+  if (write.kind() == pb::Write::CLAIM) {
+    return !parse_travel(write.kind(), continuation.key(), write.value(), kTravel);
+  }
+  const std::string_view steps = steps_of(continuation);
+  return steps.size() > kMaxStepBytes && !are_well_formed_steps(steps, kTravel);
+}
+
 KeyRanges keys_touched(pb::Write::Kind kind, std::string_view key, std::string_view value) {
   switch (kind) {
     case pb::Write::PUT:

@@ -96,11 +96,18 @@ inline bool is_part_of_restore(const pb::Write& write) {
   return dates.ParseFromString(write.value()) && dates.has_restore();
 }
 
+// Whether it is a write that is too large for programs below kRoomForClaims.
+bool needs_room_for_claims(const pb::Continuation& continuation);
+
 inline Traits traits_of(const pb::Continuation& continuation) {
   switch (continuation.operation_case()) {
     case pb::Continuation::kWrite: {
       Traits traits = traits_of(continuation.write().kind());
       if (is_part_of_restore(continuation.write())) traits.level = kCarefulLoads;
+      if (continuation.write().value().size() > 2 * kMaxValueBytes &&
+          needs_room_for_claims(continuation)) {
+        traits.level = kRoomForClaims;
+      }
       return traits;
     }
     case pb::Continuation::kScan:

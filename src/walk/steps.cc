@@ -58,12 +58,17 @@ std::optional<StepView> StepReader::next() {
   return step;
 }
 
-bool are_well_formed_steps(std::string_view packed) {
+size_t most_step_bytes(FeatureLevel level) {
+  return kMaxStepBytes + (level >= kRoomForClaims ? kStepsBesideRun * kMaxKeyBytes : 0);
+}
+
+bool are_well_formed_steps(std::string_view packed, FeatureLevel level) {
   size_t bytes = 0;
   StepReader steps(packed);
   while (const std::optional<StepView> step = steps.next()) {
     bytes += step->key.size() + step->value.size();
-    if (steps.index() >= kMaxSteps + kMaxClaimKeys + kStepsBesideRun || bytes > kMaxStepBytes)
+    if (steps.index() >= kMaxSteps + kMaxClaimKeys + kStepsBesideRun ||
+        bytes > most_step_bytes(level))
       return false;
   }
   return !steps.malformed();

@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/features.h"
 #include "base/key_ranges.h"
 #include "proto/walk.pb.h"
 #include "roamtree/client.h"
@@ -20,6 +21,11 @@ using StepKind = AtomicStep::Kind;
 
 // The most steps that a claim adds to its caller's and to its inserts.
 inline constexpr uint32_t kStepsBesideRun = 5;
+// One of those reads the run's first row back, which is not part of the caller's result. So this is
+// the most that the values of a write's outputs can come to.
+constexpr size_t most_output_bytes(FeatureLevel level) {
+  return kMaxResultBytes + (level >= kRoomForClaims ? kMaxValueBytes : 0);
+}
 
 // As AtomicStep, but it owns none of its bytes.
 struct StepView {
@@ -59,9 +65,11 @@ class StepReader {
   bool malformed_ = false;
 };
 
-// Whether all can be read, and they keep to kMaxStepBytes, and to kMaxSteps and those that a claim
+// The limit on their keys and values, with those that a claim adds.
+size_t most_step_bytes(FeatureLevel level);
+// Whether all can be read, and they keep to that, and to kMaxSteps and those that a claim
 // may add (client/border_run.h).
-bool are_well_formed_steps(std::string_view packed);
+bool are_well_formed_steps(std::string_view packed, FeatureLevel level = kNewestFeatureLevel);
 // The shortest time to live among them, or zero. A write states that as its own, so that its home
 // treats it as one that takes a hold.
 uint64_t least_ttl_ms(std::string_view packed);

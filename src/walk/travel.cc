@@ -16,20 +16,24 @@ namespace roamtree::walk {
 namespace {
 
 // A value, a page of spans and a place take less. This bounds the memory that they take, parsed.
-constexpr size_t kMaxTravelBytes = 32 << 10;
+// The tags of the shortest spans double a page, which the earlier limit did not allow for.
+size_t most_travel_bytes(FeatureLevel level) {
+  return level >= kRoomForClaims ? 40 << 10 : 32 << 10;
+}
 
-bool is_well_formed_claim(const pb::Travel& travel, std::string_view steps) {
+bool is_well_formed_claim(const pb::Travel& travel, std::string_view steps, FeatureLevel level) {
   const pb::Place& place = travel.place();
   if (travel.count() == 0 || travel.count() > kMaxClaimKeys) return false;
   if (travel.value().size() > kMaxValueBytes || !place.key().empty()) return false;
   if (travel.ttl_ms() > static_cast<uint64_t>(kMaxTtl.count())) return false;
-  if (!are_well_formed_steps(steps)) return false;
+  if (!are_well_formed_steps(steps, level)) return false;
   if (size_t{travel.first_span()} + travel.spans().size() > kMaxSpans) return false;
   uint64_t keys = 0;
   for (const pb::Span& span : travel.spans()) {
     if (!span_error(span).empty()) return false;
     keys += size_of(span);
-    if (run_bytes(travel, span) > kMaxStepBytes) return false;
+    const size_t bytes_beside = kStepsBesideRun * (span.prefix().size() + span.width());
+    if (run_bytes(travel, span) + bytes_beside > most_step_bytes(level)) return false;
   }
   const pb::Span* span = span_at(travel, place.span());
   return keys <= kMaxSpanKeys && span != nullptr && place.offset() < size_of(*span);
@@ -56,15 +60,15 @@ bool is_well_formed_range(pb::Write::Kind kind, const pb::Travel& travel) {
 }  // namespace
 
 std::optional<pb::Travel> parse_travel(pb::Write::Kind kind, std::string_view key,
-                                       std::string_view value) {
+                                       std::string_view value, FeatureLevel level) {
   pb::Travel travel;
   std::string_view bytes;
-  if (!tree::take_sized(value, kMaxTravelBytes, bytes) ||
+  if (!tree::take_sized(value, most_travel_bytes(level), bytes) ||
       !travel.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return std::nullopt;
   }
   const bool is_sound = kind == pb::Write::CLAIM
-                            ? is_well_formed_claim(travel, value)
+                            ? is_well_formed_claim(travel, value, level)
                             : is_well_formed_range(kind, travel) && value.empty();
   if (!is_sound || travel.place().passed_spans().size() > kMaxSpans / CHAR_BIT) return std::nullopt;
   if (!is_key(key) || key != key_at(travel, travel.place())) return std::nullopt;
@@ -84,7 +88,7 @@ uint64_t least_ttl_ms(const pb::Travel& travel, std::string_view steps) {
 
 size_t run_bytes(const pb::Travel& travel, const pb::Span& span) {
   const size_t key_bytes = span.prefix().size() + span.width();
-  return travel.count() * (key_bytes + travel.value().size()) + kStepsBesideRun * key_bytes;
+  return travel.count() * (key_bytes + travel.value().size());
 }
 
 void append_inserts(const pb::Travel& travel, const pb::Span& span, uint32_t offset,

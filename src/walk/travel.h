@@ -35,6 +35,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/features.h"
 #include "base/key_ranges.h"
 #include "proto/travel.pb.h"
 #include "proto/walk.pb.h"
@@ -51,13 +52,14 @@ constexpr bool travels(pb::Write::Kind kind) {
 
 // Empty unless a client of ours could have sent a write of this kind with this key and value.
 std::optional<pb::Travel> parse_travel(pb::Write::Kind kind, std::string_view key,
-                                       std::string_view value);
+                                       std::string_view value,
+                                       FeatureLevel level = kNewestFeatureLevel);
 
 // The value of a write that is this travel, with these packed steps.
 std::string travel_value(const pb::Travel& travel, std::string_view steps);
 // The shortest time to live that such a write gives any row, or zero.
 uint64_t least_ttl_ms(const pb::Travel& travel, std::string_view steps);
-// The most that the keys and values of the steps for one run of this span can come to.
+// What the keys and values of one run of this span come to.
 size_t run_bytes(const pb::Travel& travel, const pb::Span& span);
 // Appends the packed steps that insert the claim's run at this offset.
 void append_inserts(const pb::Travel& travel, const pb::Span& span, uint32_t offset,

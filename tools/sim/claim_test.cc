@@ -59,6 +59,26 @@ TEST_P(ClaimStory, ARetryPassesTheSpanThatItPassedThoughThatIsFreeCutAndMoved) {
   EXPECT_EQ(claim(alice, rows, 3, once).outcome, Outcome::kBadInput);
 }
 
+TEST_P(ClaimStory, MayFillEachOfItsLimits) {
+  const auto outcome = [&](const std::vector<Span>& spans, uint32_t count, size_t value_bytes,
+                           const ClaimOptions& options = {}) {
+    return end_of(begin(alice, &client::Engine::claim, spans, count, std::string(value_bytes, 'v'),
+                        options))
+        .outcome;
+  };
+  constexpr uint32_t kRows = kMaxStepBytes / kMaxValueBytes;
+  move_away({"e/01", "f/01"});
+  EXPECT_EQ(outcome(std::vector<Span>(kMaxSpans, {"", 0, 0, 1}), 1, kMaxValueBytes),
+            Outcome::kDone);
+  EXPECT_EQ(outcome({{"e/", 0, 99, 2}}, kRows, kMaxValueBytes - 3), Outcome::kBadInput);
+  EXPECT_EQ(outcome({{"e/", 0, 99, 2}}, kRows, kMaxValueBytes - 4), Outcome::kDone);
+
+  std::vector gets(kRows + 1, AtomicStep::get("e/00"));
+  EXPECT_EQ(outcome({{"f/", 0, 1, 2}}, 2, 100, {.with = gets}), Outcome::kBadInput);
+  gets.pop_back();
+  EXPECT_EQ(outcome({{"f/", 0, 1, 2}}, 2, 100, {.with = gets}), Outcome::kDone);
+}
+
 TEST_P(ClaimStory, SoldOutIsKeptForARetry) {
   fill(row_a);
   const ClaimOptions once{.request_id = cluster.new_request_id()};

@@ -159,7 +159,7 @@ void Coordinator::take_results(Attempt& attempt, const Part& part, pb::PartResul
   pb::StepResults& results = *result.mutable_results();
   for (pb::StepResults::Output& output : *results.mutable_outputs()) {
     attempt.output_bytes += output.value().size();
-    if (attempt.output_bytes > kMaxResultBytes) {
+    if (attempt.output_bytes > walk::most_output_bytes(leadership_.group().level())) {
       results.mutable_failure()->set_step(output.step());
       results.mutable_failure()->set_cause(pb::StepResults::Failure::RESULT_TOO_LARGE);
       break;
