@@ -3,6 +3,7 @@ keep their places."""
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import signal
 import subprocess
@@ -130,6 +131,24 @@ def test_a_server_begins_no_write_of_a_client_that_was_killed(new_cluster):
     cluster.resume(0, 1, 2)
     time.sleep(SETTLING_S)
     assert cluster("get", "seat", *PATIENTLY).stdout == "free\n"
+
+
+def test_a_forbidden_write_that_ends_as_unknown_holds_up_nothing(new_cluster):
+    cluster = new_cluster(3, "--tls")
+    certs = cluster.directory / "certs"
+    cluster("certs", "--dir", certs, "--role", "read-write", "--name", "shop", "--write", "shop/")
+    with roamtree.Client(cluster.addresses, credentials=certs / "shop", timeout=TIMEOUT_S) as index:
+        def is_unknown(start, end):
+            with pytest.raises((roamtree.Unknown, roamtree.Refused)) as ended:
+                index.take(start, end, timeout=0.1)
+            return ended.type is roamtree.Unknown
+
+        for bounds in [("orders/", "shop0"), ("shop/", "users/")]:
+            index.put("shop/stock", "10")
+            cluster.pause(0, 1, 2)
+            wait_until(functools.partial(is_unknown, *bounds))
+            cluster.resume(0, 1, 2)
+            assert index.get("shop/stock") == b"10"
 
 
 def loaded_keys(cluster, key):

@@ -65,6 +65,8 @@ class AbandonedWrites::Cancellation final : public Call {
     if (write.has_session_id()) owner_.sessions_.acknowledge_in(*write.mutable_session_id());
   }
   bool seeks_record() const override { return seeks_record_; }
+  // It needs no right that the write did not, so no attempt at that can be allowed either.
+  Outcome outcome_if_forbidden() const override { return Outcome::kDone; }
   Next take(pb::Reply& reply) override {
     Write& write = owner_.writes_.at(number_);
     if (write.open == nullptr || (seeks_record_ && !follow(reply, write.attempt))) {

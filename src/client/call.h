@@ -61,6 +61,8 @@ class Call {
   // True if the present request repeats a write that has been cancelled, only to read its retry
   // record. `take` then also gets the replies which say that its ID has none.
   virtual bool seeks_record() const { return false; }
+  // How the call ends if its credentials do not allow its request.
+  virtual Outcome outcome_if_forbidden() const { return Outcome::kBadInput; }
   // True if the caller no longer wants any attempt to be made.
   virtual bool should_give_up() const { return false; }
   // True for a write whose `should_give_up` may come to be true.

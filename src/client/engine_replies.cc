@@ -64,7 +64,7 @@ void Engine::deliver(pb::Reply& reply) {
     case pb::Reply::MALFORMED:
       // The value says what the credentials may not do (server/prefix_check.h).
       if (settings_.prefixes && reply.has_value()) {
-        return finish(*pending, Outcome::kBadInput,
+        return finish(*pending, pending->call->outcome_if_forbidden(),
                       settings_.prefixes->explain_refusal(reply.value()));
       }
       return finish(*pending, Outcome::kBadInput,
