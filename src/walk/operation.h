@@ -101,11 +101,18 @@ inline FeatureLevel level_for_restore(const pb::Write& write) {
   return dates.restore().job() != 0 ? kRestoreJobs : kCarefulLoads;
 }
 
+// Whether it is a write that is too large for programs below kRoomForClaims.
+bool needs_room_for_claims(const pb::Continuation& continuation);
+
 inline Traits traits_of(const pb::Continuation& continuation) {
   switch (continuation.operation_case()) {
     case pb::Continuation::kWrite: {
       Traits traits = traits_of(continuation.write().kind());
       traits.level = std::max(traits.level, level_for_restore(continuation.write()));
+      if (continuation.write().value().size() > 2 * kMaxValueBytes &&
+          needs_room_for_claims(continuation)) {
+        traits.level = kRoomForClaims;
+      }
       return traits;
     }
     case pb::Continuation::kScan:

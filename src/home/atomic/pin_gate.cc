@@ -33,7 +33,7 @@ Reservations::Waiter PinGate::identify(const pb::Continuation& write,
   }
   const uint64_t name = write.write().nonce() != 0 ? write.write().nonce() : request_of(write);
   if (attempt != nullptr) return {name, attempt->began_ms()};
-  const uint64_t now_ms = std::max(leadership_.time_ms(), kMostHeadStartMs);
+  const uint64_t now_ms = std::max(leadership_.present_ms(), kMostHeadStartMs);
   const uint64_t date_ms =
       std::clamp(group::request_date_ms(group::LoggedWrite::of(write.key(), write.write())),
                  now_ms - kMostHeadStartMs, now_ms + kMostHeadStartMs);
