@@ -155,11 +155,18 @@ void Host::keep_if_vanished(GroupId group) {
   quarantined_.add_entries(group, log);
 }
 
-// The replica carries on without the entries beyond a gap in its log. They may be the only copy.
+// The replica carries on without the entries beyond a gap in its log, or between an old store and
+// its log. They may be the only copy.
 void Host::keep_stranded(GroupId group, Slot& slot) {
   ReplayedLog& log = slot.origin.log;
-  if (log.stranded.empty()) return;
-  raft::LogPosition kept = std::max(log.last(), slot.opened->value.raft.last);
+  raft::LogPosition kept = slot.opened->value.raft.last;
+  if (!log.entries.empty() && kept.index < log.before_entries.index) {
+    log.hard_state.established = false;
+  } else if (log.stranded.empty()) {
+    return;
+  } else {
+    kept = std::max(kept, log.last());
+  }
   for (const auto& [id, copy] : quarantined_.copies()) {
     if (id.group == group) kept = std::max(kept, copy.end);
   }

@@ -221,6 +221,23 @@ TEST(DamagedLog, KeepsTheEntriesThatFollowItsHole) {
   EXPECT_EQ(site.alice.scan({}).rows.size(), 20);
 }
 
+TEST(OldStores, CostNoEntryOfTheLogIfTheRightOnesComeBack) {
+  DamagedSite site;
+  std::vector<decltype(store::Drive::stores)> others;
+  for (SimulatedServer& server : site.servers) others.push_back(server.drive.stores);
+  site.fill(20, "checkpointed");
+  site.stop_checkpoints();
+  site.fill(10, "only in the log");
+  for (int mount = 0; mount < 2; mount++) {
+    site.kill_all();
+    for (size_t i = 0; i < others.size(); i++) std::swap(site.servers[i].drive.stores, others[i]);
+    site.start_all();
+    site.cluster.wait(3min);
+  }
+  if (!site.cluster.status().serving()) site.rescue();
+  site.expect_every_row();
+}
+
 TEST(Scrub, FindsDamageThatNothingReads) {
   DamagedSite site;
   SimulatedServer& server = site.servers[1];
