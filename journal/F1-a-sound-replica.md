@@ -17,3 +17,4 @@ No call's path has changed, but for a few comparisons in each append that a foll
 
 **Tests.** `SoundReplicas.DamageToEachDiskInTurn…` for each of the four signs, `SoundReplicas.OneThatHasNotReadItsStore…`, `test_verify_has_every_replica_read_its_disk`.
 `Damage.*` again demand that the start itself finds the damage, with no help from a read. `StalledMember.IsNotOneThatReceivesALongCopy…` and `test_a_rescue_of_a_lost_majority` expected 0 from a partial `verify`; they now expect its findings.
+So does the last stage of a simulated run, since its operator may stop a server meanwhile (seed 4 of `five-wrong-clocks`).
