@@ -149,6 +149,17 @@ def test_the_log_names_holders_and_cannot_be_flooded_or_forged(new_cluster):
     wait_until(lambda: r"operator olga: drain a\x0ab." in logs(locked))
 
 
+def test_the_log_names_the_holder_of_a_links_first_call(team):
+    """A command's call often comes with the end of its handshake."""
+    before = len(re.findall("which may not", logs(team.locked)))
+    for number in range(8):
+        holder = Team(team.locked, f"{team.name}-{number}")
+        for _ in range(15):
+            holder.is_refused("get", holder.other)
+    assert len(re.findall("which may not", logs(team.locked))) > before
+    assert not re.findall(r"Refused [\d.]+, which", logs(team.locked))
+
+
 def test_a_gateway_keeps_to_its_prefixes_and_admits_no_client_that_has_some(team, new_gateway):
     certs = team.locked.certs
     wire = new_gateway(team.locked.cluster, "--credentials", certs / team.name, *PATIENTLY).wire()

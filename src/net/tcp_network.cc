@@ -407,6 +407,11 @@ size_t TcpNetwork::read(LinkId link, Process& process, Instant until) {
   const bool was_established = is_established(slot->link);
   const bool more = slot->share.is_in_handshake() && settings_.tls ? read_handshake(*slot)
                                                                    : slot->link.read(read_buffer_);
+  // Packets may come together with the end of the handshake.
+  if (!was_connected && slot->link.is_connected() && settings_.tls) {
+    const Principal& holder = *principal_of(link);
+    slot->owner += fmt::format(" {} {}", name_of(holder.role), holder.name);
+  }
   size_t packets = 0;
   while (const std::optional<std::string_view> packet = slot->link.next_packet()) {
     slot->known = true;
@@ -432,9 +437,6 @@ size_t TcpNetwork::read(LinkId link, Process& process, Instant until) {
   if (!was_connected) mark_writable(link, *slot);
   if (!was_connected && slot->link.is_connected()) {
     slot->share.end_handshake();
-    if (const Principal* holder = principal_of(link)) {
-      slot->owner += fmt::format(" {} {}", name_of(holder->role), holder->name);
-    }
     backoff_.note_success(slot->link.peer());
     resolver_.note_connected(slot->link.peer());
     if (clock_.now() - slot->connecting_since < settings_.connect_timeout / 2) may_be_far_ = false;

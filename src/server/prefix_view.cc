@@ -72,6 +72,7 @@ class View {
     if (!reply.value().empty()) reply.set_value(next_readable(reply.value()));
     pb::DateSet& dates = *reply.mutable_used_dates();
     if (dates.has_unfinished()) hide_bounds(*dates.mutable_unfinished()->mutable_restores());
+    if (dates.has_restore_fences()) hide_bounds(*dates.mutable_restore_fences()->mutable_ranges());
   }
 
   void hide_in(pb::ControlMessage& message) const {
@@ -79,6 +80,9 @@ class View {
     if (!message.has_mark_answer()) return;
     pb::MarkRecord& record = *message.mutable_mark_answer()->mutable_record();
     if (record.has_standby()) hide_bounds(*record.mutable_standby());
+    if (!record.has_restores()) return;
+    hide_bounds(*record.mutable_restores()->mutable_jobs());
+    hide_bounds(*record.mutable_restores()->mutable_ended());
   }
 
   // It is of the top branch, so each key is a boundary. Of those that fall together, the last
