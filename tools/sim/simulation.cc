@@ -462,12 +462,7 @@ class Simulation {
     return is_done() ? "" : "A group was never retired.\n" + cluster_.status().to_text();
   }
 
-  // The operator may still be stopping or draining a server, and its replicas are then left out.
-  std::string verify() {
-    const std::string problem = cluster_.verify();
-    const auto says = [&](const char* words) { return problem.find(words) != std::string::npos; };
-    return says("groups agree.") && says("and were left out") ? "" : problem;
-  }
+  std::string verify() { return cluster_.verify(); }
 
   // Through the clients that lived through the faults, with whatever they have cached. Each call is
   // made once, and as many are open at a time as a home is set to admit, which is usually all.
