@@ -210,6 +210,8 @@ pb::Verdict Founding::evaluate() const {
 }
 
 void Founding::found() {
+  const auto founders = std::views::keys(poll_->free);
+  identity_.set_founders({founders.begin(), founders.end()});
   std::vector<pb::Directory::Server> servers;
   for (auto& [address, server] : poll_->free) servers.push_back(std::move(server));
   const int replicas = poll_->replicas;

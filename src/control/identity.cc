@@ -55,6 +55,7 @@ std::optional<pb::Directory> Identity::load() {
   const auto [listed, stores] = disk_.list_stores();
   if (!listed.ok()) status = listed;
   claimed_ = !status.ok() || !stores.empty();
+  if (identity) founders_ = {identity->founders().begin(), identity->founders().end()};
   if (status.code == store::Status::kFatal) {
     fatal_error_ = status;
   } else if (identity && identity->has_directory()) {
@@ -65,9 +66,7 @@ std::optional<pb::Directory> Identity::load() {
     is_draining_ = identity->draining();
     note_draining(identity->directory());
     return std::move(*identity->mutable_directory());
-  } else if (identity) {
-    founders_ = {identity->founders().begin(), identity->founders().end()};
-  } else if (claimed_) {
+  } else if (!identity && claimed_) {
     RT_REACHED("control: a server's identity was damaged");
     spdlog::warn("The record of this server's cluster is damaged; asking the other servers.");
   }
@@ -77,6 +76,12 @@ std::optional<pb::Directory> Identity::load() {
 void Identity::save(const pb::Directory& directory, std::function<void()> saved) {
   pb::Identity identity;
   *identity.mutable_directory() = directory;
+  const auto awaits_founders = [](const pb::Directory::Group& group) {
+    return GroupId{group.id()} <= kFirstGroup && !group.founded();
+  };
+  if (std::ranges::any_of(directory.groups(), awaits_founders)) {
+    identity.mutable_founders()->Assign(founders_.begin(), founders_.end());
+  }
   if (lineage_.ByteSizeLong() != 0) *identity.mutable_lineage() = lineage_;
   note_draining(directory);
   identity.set_draining(is_draining_);

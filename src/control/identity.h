@@ -38,12 +38,15 @@ class Identity {
   // stopped, and would take it for a new one if it did not say so.
   bool is_draining() const { return is_draining_; }
 
-  // The founders' addresses that are on the disk (control/founding.h). They mean nothing once the
-  // disk is claimed.
+  // The founders' addresses that are on the disk (control/founding.h). They stay there until the
+  // first groups are founded, and so tell a founder's disk from an empty one that has taken its
+  // place.
   const std::set<std::string>& founders() const { return founders_; }
   // Does nothing if the disk is claimed or is being written, so call it again until `founders` has
   // the addresses.
   void add_founders(std::set<std::string> founders);
+  // For the server that founds the cluster. The next `save` includes them.
+  void set_founders(std::set<std::string> founders) { founders_ = std::move(founders); }
 
   // Whether an older program may have saved it last, and so without the spare copy that lets it be
   // saved again on a full disk. The next save is then fatal if it finds no room.

@@ -22,6 +22,8 @@ bool awaits_an_anchor(const replica::Replica& replica, const net::Transport& tra
          });
 }
 
+// From this level, founders keep their addresses on their disks along with the first directory.
+constexpr FeatureLevel kKeptFounders{7};
 // A leader that keeps losing its group waits up to 2^4 times the usual timeout for it.
 constexpr int kMostDoublings = 4;
 // A disk that is too slow for an election takes so long over these that its server reports it.
@@ -54,7 +56,7 @@ bool has_passed_trial(replica::Replica& replica, PeerId peer, replica::LogIndex 
 
 ReplicaReconciler::ReplicaReconciler(const ControlSettings& settings, const Clock& clock,
                                      replica::Host& host, const net::Transport& transport,
-                                     const routing::Directory& directory,
+                                     const routing::Directory& directory, const Identity& identity,
                                      const GracefulShutdown& graceful_shutdown,
                                      const SlowServerDetector& slow_server_detector)
     : settings_(settings),
@@ -62,6 +64,7 @@ ReplicaReconciler::ReplicaReconciler(const ControlSettings& settings, const Cloc
       host_(host),
       transport_(transport),
       directory_(directory),
+      identity_(identity),
       graceful_shutdown_(graceful_shutdown),
       slow_server_detector_(slow_server_detector),
       self_(server_id(settings.address)) {}
@@ -134,9 +137,16 @@ void ReplicaReconciler::create_replicas() {
       for (const uint64_t leaver : group.leaving()) members.push_back(PeerId{leaver});
     }
     if (std::ranges::count(members, self_) == 0) members.push_back(self_);
-    host_.create(id, std::move(members), !group.founded());
+    host_.create(id, std::move(members), may_found(group));
   }
   host_.forget_vanished();
+}
+
+// The first two groups serve before any directory says that they are founded. So a disk that is not
+// a founder's may stand where their writes were.
+bool ReplicaReconciler::may_found(const pb::Directory::Group& group) const {
+  return !group.founded() && (GroupId{group.id()} > kFirstGroup || !identity_.founders().empty() ||
+                              directory_.get().feature_level() < raw(kKeptFounders));
 }
 
 // If this server is slow, transfers the group's leadership to a much faster member, and returns

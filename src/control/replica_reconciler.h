@@ -13,6 +13,7 @@
 
 #include "balance/layout.h"
 #include "control/graceful_shutdown.h"
+#include "control/identity.h"
 #include "control/settings.h"
 #include "control/slow_server_detector.h"
 #include "replica/host.h"
@@ -24,7 +25,7 @@ class ReplicaReconciler {
  public:
   ReplicaReconciler(const ControlSettings& settings, const Clock& clock, replica::Host& host,
                     const net::Transport& transport, const routing::Directory& directory,
-                    const GracefulShutdown& graceful_shutdown,
+                    const Identity& identity, const GracefulShutdown& graceful_shutdown,
                     const SlowServerDetector& slow_server_detector);
 
   void tick(bool directory_is_current);
@@ -49,6 +50,7 @@ class ReplicaReconciler {
   };
 
   void create_replicas();
+  bool may_found(const pb::Directory::Group& group) const;
   bool hand_over_if_slow(replica::Replica& replica, Assignment& assignment);
   void return_leadership(replica::Replica& replica, Assignment& assignment);
 
@@ -57,6 +59,7 @@ class ReplicaReconciler {
   replica::Host& host_;
   const net::Transport& transport_;
   const routing::Directory& directory_;
+  const Identity& identity_;
   const GracefulShutdown& graceful_shutdown_;
   const SlowServerDetector& slow_server_detector_;
   const PeerId self_;

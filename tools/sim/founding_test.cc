@@ -39,7 +39,35 @@ TEST(Founders, ANewGroupIsGivenNothingUntilAnyOneOfThemCouldBeLost) {
   EXPECT_EQ(cluster.data_groups().size(), groups);
 }
 
-// Any four of the seven are enough to found a cluster, and the first is the one that is asked.
+TEST(Founders, EmptyDisksDoNotFoundTheTreeAgainWithOneThatMissedTheFirstElection) {
+  Cluster cluster({.servers = 3});
+  std::deque<SimulatedServer>& servers = cluster.servers();
+  Trap& news = cluster.intercept([&](const Message& message) {
+    return (message.to == servers[2].address() || message.from == servers[2].address()) &&
+           (message.replication().raft().term() > 1 ||
+            message.replication().raft().has_vote_request() ||
+            message.control().directory_answer().directory().version() > 1);
+  });
+  SimulatedAdmin admin(cluster.world(), "interrupted");
+  admin.begin({.cluster = cluster.addresses()}, &admin::Admin::init, [](auto) {});
+  ASSERT_TRUE(cluster.add_client().insert("seat", "alice").ok());
+  admin.host().kill();
+  news.disarm();
+
+  store::Drive others[2];
+  const auto swap_two_disks = [&] {
+    for (SimulatedServer& server : servers) server.cut_power();
+    for (const size_t index : {0, 1}) std::swap(servers[index].drive, others[index]);
+    for (SimulatedServer& server : servers) server.start();
+  };
+  swap_two_disks();
+  ASSERT_FALSE(cluster.add_client().insert("seat", "bob").ok());
+  swap_two_disks();
+  EXPECT_EQ(cluster.add_client().get("seat").value, "alice");
+  expect_all_to_be_well(cluster);
+}
+
+// Of the seven servers, the first is the one that is asked.
 class InterruptedInit : public testing::Test {
  protected:
   InterruptedInit() {
