@@ -40,6 +40,18 @@ def test_a_store_that_cannot_be_read_does_not_stop_the_scrub_of_others(new_fleet
     fleet.await_health()
 
 
+def test_no_write_is_confirmed_into_a_log_that_was_deleted(new_fleet):
+    fleet = new_fleet()
+    fleet("put", "first", "alice", *PATIENTLY)
+    for file in list(fleet.directory.glob("server-*/log/*")):
+        file.unlink()
+    fleet("put", "second", "bob", *PATIENTLY)
+    fleet.kill(*fleet.servers)
+    for server in fleet.servers:
+        server.start()
+    assert fleet("dump", *PATIENTLY).stdout == "first\talice\nsecond\tbob\n"
+
+
 def test_reads_that_fail_for_a_while_cost_no_replica(new_fleet):
     fleet = new_fleet(3, {"--scrub-pause": 1})
     fleet("put", "seat", "alice", *PATIENTLY)

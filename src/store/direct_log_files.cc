@@ -49,6 +49,7 @@ Result<std::vector<FileId>> DirectLogFiles::list() {
 Result<uint64_t> DirectLogFiles::settle(FileId file) {
   auto [status, segment] = File::open(path_of(file), O_RDONLY);
   if (status.ok()) status = segment.settle();
+  if (status.ok()) status = kept_.keep(path_of(file));
   if (!status.ok()) return status;
   return segment.size();
 }
@@ -81,16 +82,19 @@ void DirectLogFiles::write(FileId file, uint64_t offset, std::string bytes, bool
 }
 
 void DirectLogFiles::reserve(FileId file, uint64_t size, Done<Result<uint64_t>> done) {
+  kept_.release(path_of(file));
   preparer_.run(
       completion_queue_.make_task([=, this] { return reserve_now(file, size); }, std::move(done)));
 }
 
 void DirectLogFiles::remove(FileId file, Done<Status> done) {
+  kept_.release(path_of(file));
   preparer_.run(completion_queue_.make_task([=, this] { return remove_file(path_of(file)); },
                                             std::move(done)));
 }
 
 void DirectLogFiles::set_aside(FileId file, Done<Status> done) {
+  kept_.release(path_of(file));
   preparer_.run(
       completion_queue_.make_task([=, this] { return set_aside_now(file); }, std::move(done)));
 }
@@ -116,9 +120,11 @@ Result<File> DirectLogFiles::open_for_writing(FileId file, bool sync) const {
 }
 
 Status DirectLogFiles::write_now(FileId file, uint64_t offset, std::string_view bytes, bool sync) {
-  if (tail_is_ != std::pair(file, sync)) {
+  if (tail_is_ != std::pair(file, sync) || tail_.is_deleted()) {
+    if (Status status = kept_.put_back_deleted(); !status.ok()) return status;
     Result<File> opened = open_for_writing(file, sync);
     if (!opened.ok()) return opened.status;
+    if (Status status = kept_.keep(path_of(file)); !status.ok()) return status;
     tail_ = std::move(opened.value);
     tail_is_ = {file, sync};
     tail_bytes_ = tail_.size();
@@ -127,7 +133,8 @@ Status DirectLogFiles::write_now(FileId file, uint64_t offset, std::string_view 
     if (Status status = tail_.allocate(end); !status.ok()) return status;
     tail_bytes_ = end;
   }
-  return write_aligned(tail_, offset, bytes);
+  const Status written = write_aligned(tail_, offset, bytes);
+  return written.ok() ? kept_.put_back_deleted() : written;
 }
 
 Result<uint64_t> DirectLogFiles::reserve_now(FileId file, uint64_t size) {

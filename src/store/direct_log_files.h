@@ -12,6 +12,7 @@
 
 #include "store/disk.h"
 #include "store/file.h"
+#include "store/kept_files.h"
 #include "store/workers.h"
 
 namespace roamtree::store {
@@ -52,6 +53,8 @@ class DirectLogFiles final : public LogFiles {
   const CompletionQueue& completion_queue_;
   const uint64_t held_segment_bytes_;
   std::atomic<uint64_t> held_bytes_ = 0;
+  // Every segment that this process has replayed or written.
+  KeptFiles kept_;
   // Used only by the loop's thread.
   std::optional<FileId> last_written_;
 

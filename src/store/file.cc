@@ -70,6 +70,11 @@ uint64_t File::size() const {
   return about.st_size;
 }
 
+bool File::is_deleted() const {
+  struct stat about {};
+  return ::fstat(descriptor_, &about) == 0 && about.st_nlink == 0;
+}
+
 Status File::read(uint64_t offset, size_t size, std::string& bytes) const {
   bytes.resize(size);
   for (size_t done = 0; done < size;) {

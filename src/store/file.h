@@ -40,6 +40,8 @@ class File {
   uint64_t size() const;
   // The size without its holes.
   uint64_t stored_bytes() const;
+  // Whether it has no name any more.
+  bool is_deleted() const;
 
   // Returns kDamaged if `size` bytes cannot be read.
   Status read(uint64_t offset, size_t size, std::string& bytes) const;
