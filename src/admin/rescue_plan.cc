@@ -87,6 +87,11 @@ std::vector<std::string> RescuePlan::losses() const {
     lines.push_back(fmt::format("LOST: all keys {}.", in_words(range)));
     lines.push_back(how_to_refill(range));
   }
+  for (const KeyRange& range : from_orphans) {
+    lines.push_back(fmt::format("STALE: the keys {} came from an orphan that may be out of date.",
+                                in_words(range)));
+    lines.push_back(how_to_refill(range));
+  }
   for (const auto& [group, range] : overruled) {
     lines.push_back(
         fmt::format("LOST: what only group {} had of the keys {}; another group keeps them.",

@@ -66,8 +66,10 @@ struct Survivor {
 struct RescuePlan {
   std::map<GroupId, Survivor> survivors;
   std::map<GroupId, GroupSalvage> salvages;
-  // The keys that no group held.
+  // The keys that no group and no orphan held.
   KeyRanges unclaimed;
+  // Those that no group held, but an orphan did.
+  KeyRanges from_orphans;
   // The keys that a group may have served until now, and that another keeps.
   std::vector<std::pair<GroupId, KeyRange>> overruled;
 

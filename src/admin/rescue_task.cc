@@ -4,10 +4,11 @@
 //      that copy is damaged, it is first salvaged (admin/group_salvage.h).
 //   2. Freeze. Every group stops its moves, and says what it holds. The other copies of a revived
 //      group are given up, or a lost server that returned could make a quorum with one.
-//   3. Settle. Each key is given one owner, and moves begin again.
+//   3. Refill. Keys that no group holds are sought in orphans (admin/orphan_refill.h).
+//   4. Settle. Each key is given one owner, and moves begin again.
 //
 // If no group needs reviving, but the groups disagree about who holds some keys, as they may after
-// disks were restored from old copies, steps 2 and 3 mend that.
+// disks were restored from old copies, steps 2 to 4 mend that.
 //
 // Each step is logged by its group, and none is undone. If this is cut short, running it again
 // finishes the work in a later era. See journal/lost-majority.md.
@@ -20,6 +21,7 @@
 #include <vector>
 
 #include "admin/group_salvage.h"
+#include "admin/orphan_refill.h"
 #include "admin/ownership_check.h"
 #include "admin/rescue_checks.h"
 #include "admin/rescue_plan.h"
@@ -52,10 +54,14 @@ class RescueTask final : public AdminTask {
     // A later run cannot tell that a group which has been settled was revived.
     if (plan_.revives_any()) announce(kNoticeOfRevival + remind_of_lost_servers());
     if (!settlements_) freeze(status);
-    if (settlements_) settle(status);
+    if (settlements_ && has_refilled(status)) settle(status);
   }
 
   void receive(PeerId from, const pb::ControlMessage& message) override {
+    if (refill_ && message.salvage_answer().group() == pb::SalvageRequest::ORPHANS) {
+      if (refill_->receive(from, message.salvage_answer())) progressed();
+      return;
+    }
     if (message.has_salvage_answer()) {
       const auto found = plan_.salvages.find(GroupId{message.salvage_answer().group()});
       if (found != plan_.salvages.end() && found->second.receive(from, message.salvage_answer())) {
@@ -67,6 +73,7 @@ class RescueTask final : public AdminTask {
     if (era_ && answer.nonce() == id_) return take_recorded_routes(answer);
     if (ownership_ && answer.nonce() != 0) return ownership_->receive(answer);
     if (!era_ || Era{answer.state().era()} != *era_) return;
+    if (refill_ && refill_->receive(answer)) progressed();
     const GroupId group{answer.group()};
     if (answer.state().frozen() ? frozen_.emplace(group, answer).second
                                 : settlements_ && settlements_->erase(group) != 0) {
@@ -87,6 +94,7 @@ class RescueTask final : public AdminTask {
           salvage.awaited() +
               " stopped answering, and its copies may be needed; start it, and run this again."};
     }
+    if (refill_ && !refill_->obstacle().empty()) return {Outcome::kUnknown, refill_->obstacle()};
     if (!era_ && has_awaited_election()) return {Outcome::kRefused, kOwnershipUnknown};
     if (!era_ || (plan_.revives_any() && !request_.accept_data_loss)) return AdminTask::give_up();
     return {Outcome::kUnknown,
@@ -306,9 +314,30 @@ class RescueTask final : public AdminTask {
       return query.set_nonce(id_);
     }
     settlements_ = balance::settle(frozen_, recorded_routes_);
-    plan_.unclaimed = routing::to_ranges(settlements_->at(kFirstGroup).emptied());
+    unclaimed_ = routing::to_ranges(settlements_->at(kFirstGroup).emptied());
+    refill_.emplace(context_, *era_, unclaimed_, frozen_);
+    // If this run is cut short, the next finds an owner for those that have been refilled.
+    for (const KeyRange& range : unclaimed_) {
+      announce(fmt::format("No group holds the keys {}. Rows that orphans have of them are STALE.",
+                           in_words(range)));
+    }
     note_overruled_claims();
     announce_losses();
+  }
+
+  // Advances the refill, after which the settlement empties only the rest.
+  bool has_refilled(const ClusterStatus& status) {
+    if (!refill_) return true;
+    refill_->surveyed(status);
+    if (!refill_->is_done()) return false;
+    plan_.from_orphans = refill_->refilled();
+    plan_.unclaimed = difference_of(unclaimed_, plan_.from_orphans);
+    if (const auto first = settlements_->find(kFirstGroup); first != settlements_->end()) {
+      *first->second.mutable_emptied() = routing::to_routes(plan_.unclaimed);
+    }
+    refill_.reset();
+    announce_losses();
+    return true;
   }
 
   void take_recorded_routes(const pb::RescueAnswer& answer) {
@@ -389,6 +418,9 @@ class RescueTask final : public AdminTask {
   routing::Routes recorded_routes_;
   // The settlements that their groups have yet to apply. Empty until every group is frozen.
   std::optional<std::map<GroupId, pb::Settlement>> settlements_;
+  // The keys that no frozen group holds, and the search for them while it lasts.
+  KeyRanges unclaimed_;
+  std::optional<OrphanRefill> refill_;
   std::set<std::string> announced_;
 };
 

@@ -127,6 +127,9 @@ inline constexpr FeatureLevel kForecasts{6};
 // A large store keeps its nodes' fingerprints on disk (store/fingerprint_table.h).
 inline constexpr FeatureLevel kSavedFingerprints{6};
 
+// A rescue gives a frozen group rows from the servers' orphans (admin/orphan_refill.h).
+inline constexpr FeatureLevel kOrphanRefills{7};
+
 // A group may have five replicas.
 inline constexpr FeatureLevel kFiveReplicas{6};
 

@@ -32,6 +32,7 @@ pb::RescueAnswer rescue_answer_of(const group::Group& group, bool with_claims) {
   pb::RescueAnswer answer;
   answer.set_group(raw(group.id()));
   *answer.mutable_state() = group.rescue();
+  answer.set_takes_refills(group.level() >= kOrphanRefills);
   if (group.id() == kTopGroup || !with_claims) return answer;
   for (const auto& [low, owned] : group.owned_branches().all()) {
     pb::RescueAnswer::Claim& claim = *answer.add_claims();

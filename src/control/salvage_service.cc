@@ -9,6 +9,7 @@
 #include "balance/layout.h"
 #include "base/text.h"
 #include "control/mending.h"
+#include "control/orphan_reader.h"
 #include "control/salvaged_group.h"
 #include "home/group_state_machine.h"
 #include "net/lineage.h"
@@ -313,6 +314,7 @@ SalvageService::SalvageService(pb::Config config, store::Quarantine& quarantine,
       directory_(directory) {}
 
 void SalvageService::receive(PeerId from, const pb::SalvageRequest& request) {
+  if (request.has_read_orphans()) return read_orphans(from, request);
   const GroupId group{request.group()};
   if (!host_.holds(group)) return;
   replica::Replica* replica = host_.find(group);
@@ -355,6 +357,29 @@ void SalvageService::work_on_copy(PeerId from, const pb::SalvageRequest& request
     answer(from, request).MergeFrom(*outcome);
   };
   quarantine_.run(id.group, std::move(work), lifetime_.guard(std::move(done)));
+}
+
+void SalvageService::read_orphans(PeerId from, const pb::SalvageRequest& request) {
+  if (!is_below(request.read_orphans().low(), request.read_orphans().high())) return;
+  // A replica that is being opened or set aside may be about to become an orphan.
+  if (is_reading_orphans_ || !host_.has_started() || host_.quarantined().is_busy()) {
+    return answer(from, request).set_busy(true);
+  }
+  if (std::exchange(orphans_era_, Era{request.era()}) != Era{request.era()} || !orphans_) {
+    orphans_ = std::make_shared<OrphanReader>(quarantine_, transport_.cluster());
+  }
+  is_reading_orphans_ = true;
+  const auto outcome = std::make_shared<pb::SalvageAnswer>();
+  auto work = [reader = orphans_, request, outcome] {
+    *outcome = reader->read(request.read_orphans(), kRowBytesPerAnswer);
+    return store::Status{};
+  };
+  auto done = [this, from, request, outcome](const store::Status& /*status*/) {
+    is_reading_orphans_ = false;
+    answer(from, request).MergeFrom(*outcome);
+  };
+  quarantine_.run(GroupId{pb::SalvageRequest::ORPHANS}, std::move(work),
+                  lifetime_.guard(std::move(done)));
 }
 
 void SalvageService::install(const pb::SalvageRequest& request, std::shared_ptr<Salvage> salvage) {

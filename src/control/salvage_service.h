@@ -16,6 +16,7 @@
 
 namespace roamtree::control {
 
+class OrphanReader;
 class SalvagedGroup;
 
 // Brings `group` to the end of the copy's log. Returns false if nothing can be made of the copy.
@@ -41,6 +42,7 @@ class SalvageService {
   };
 
   void work_on_copy(PeerId from, const pb::SalvageRequest& request);
+  void read_orphans(PeerId from, const pb::SalvageRequest& request);
   void install(const pb::SalvageRequest& request, std::shared_ptr<Salvage> salvage);
   pb::SalvageAnswer& answer(PeerId to, const pb::SalvageRequest& request);
 
@@ -51,6 +53,10 @@ class SalvageService {
   const routing::Directory& directory_;
   // One job for each copy, by the copy's serial number.
   std::map<uint64_t, Job> jobs_;
+  // The reader of the rescue of that era. While it is reading, only that work may touch it.
+  std::shared_ptr<OrphanReader> orphans_;
+  Era orphans_era_{};
+  bool is_reading_orphans_ = false;
   store::Lifetime lifetime_;
 };
 

@@ -11,6 +11,7 @@
 #include "base/serialize.h"
 #include "group/slice.h"
 #include "group/top.h"
+#include "tree/rows.h"
 
 namespace roamtree::group {
 namespace {
@@ -429,12 +430,20 @@ bool Group::record_route(const pb::Route& route, tree::Edit& edit) {
 }
 
 bool Group::awaits(const pb::Rescue& step) const {
+  if (step.has_refill()) {
+    const pb::SalvagedRows& rows = step.refill().rows();
+    const KeyRange range{rows.range().low(), rows.range().high()};
+    return level_ >= kOrphanRefills && rescue_.frozen() && step.era() == rescue_.era() &&
+           is_movable(range) && !owned_branches_.overlaps(range) &&
+           tree::count_sorted_rows(rows.rows()).has_value();
+  }
   if (step.has_settle()) return rescue_.frozen() && step.era() == rescue_.era();
   return step.has_revive() || step.era() > rescue_.era();
 }
 
 bool Group::take_rescue_step(const pb::Rescue& step, tree::Edit& edit) {
   if (!awaits(step)) return true;
+  if (step.has_refill()) return refill(step.refill(), edit);
   if (step.has_settle() && !settle(step.settle(), edit)) return false;
   stream_.end_subscriptions();
   rescue_.set_era(std::max(rescue_.era(), step.era()));
@@ -447,6 +456,24 @@ bool Group::take_rescue_step(const pb::Rescue& step, tree::Edit& edit) {
     directory_ = step.revive().directory();
     directory_.set_version(first_of(Era{step.era()}));
   }
+  return true;
+}
+
+bool Group::refill(const pb::OrphanRows& piece, tree::Edit& edit) {
+  pb::Slice slice;
+  slice.set_low(piece.rows().range().low());
+  slice.set_high(piece.rows().range().high());
+  if (!slice.mutable_used_dates()->ParseFromString(piece.used_dates())) return true;
+  // The rows come without their retry records.
+  *slice.mutable_forgotten_dates() = slice.used_dates();
+
+  tree::Branch branch = edit.create({slice.low(), slice.high()});
+  if (!edit.put_sorted(branch, piece.rows().rows())) return false;
+  const int64_t row_change = edit.row_change();
+  if (owned_branches_.add(edit, {.branch = branch, .epoch = piece.epoch()}) == nullptr)
+    return false;
+  time_.import_from(slice);
+  rows_ += row_change;
   return true;
 }
 

@@ -161,6 +161,7 @@ class Group {
   bool expire(const pb::Command::Expire& expire, tree::Edit& edit);
   bool record_route(const pb::Route& route, tree::Edit& edit);
   bool take_rescue_step(const pb::Rescue& step, tree::Edit& edit);
+  bool refill(const pb::OrphanRows& piece, tree::Edit& edit);
   bool settle(const pb::Settlement& settlement, tree::Edit& edit);
   bool may_be_marked() const { return !is_frozen() && !hold_shift_.is_under_way(); }
 

@@ -78,9 +78,12 @@ class Quarantine {
   virtual void add_note(QuarantineId id, std::string note, Done<Status> done) = 0;
   virtual void remove(QuarantineId id, Fate fate, Done<Status> done) = 0;
 
-  // Runs `work` off the loop's thread. Only such work may make the two calls below, which block.
+  // Runs `work` off the loop's thread. Only such work may make the calls below, which block.
   virtual void run(GroupId group, Work work, Done<Status> done) = 0;
   virtual std::unique_ptr<DamagedStore> open(QuarantineId id) = 0;
+  // The *orphans* are the stores that were left to the operator. Their slots are any numbers.
+  virtual Result<std::vector<QuarantineId>> list_orphans() = 0;
+  virtual std::unique_ptr<DamagedStore> open_orphan(QuarantineId id) = 0;
   // Atomically and durably writes a store of these nodes, for a group that has no store. Returns
   // kDamaged if `read` returns null.
   virtual Status write_store(GroupId group, std::span<const NodeId> ids, ReadNode read,

@@ -6,6 +6,8 @@
 #include <cerrno>
 
 #include <absl/container/btree_map.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include "store/copy_stream.h"
@@ -304,6 +306,28 @@ void QuarantineFolder::run(GroupId group, Work work, Done<Status> done) {
 
 std::unique_ptr<DamagedStore> QuarantineFolder::open(QuarantineId id) {
   return open_beside(path_of(id, kNoteSuffix));
+}
+
+Result<std::vector<QuarantineId>> QuarantineFolder::list_orphans() {
+  std::vector<QuarantineId> ids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator file(operators_folder_, error), end;
+       !error && file != end; file.increment(error)) {
+    const std::pair<std::string, std::string> name =
+        absl::StrSplit(file->path().stem().string(), '-');
+    uint32_t group = 0;
+    uint32_t number = 0;
+    if (file->path().extension() == kNoteSuffix && absl::SimpleAtoi(name.first, &group) &&
+        absl::SimpleAtoi(name.second, &number)) {
+      ids.push_back({GroupId{group}, number});
+    }
+  }
+  if (error && error.value() != ENOENT) return cannot("list", operators_folder_, error.value());
+  return ids;
+}
+
+std::unique_ptr<DamagedStore> QuarantineFolder::open_orphan(QuarantineId id) {
+  return open_beside(operators_folder_ / path_of(id, kNoteSuffix).filename());
 }
 
 std::unique_ptr<DamagedStore> QuarantineFolder::open_beside(const Path& note_path) {

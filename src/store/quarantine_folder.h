@@ -30,6 +30,8 @@ class QuarantineFolder final : public Quarantine {
   void remove(QuarantineId id, Fate fate, Done<Status> done) override;
   void run(GroupId group, Work work, Done<Status> done) override;
   std::unique_ptr<DamagedStore> open(QuarantineId id) override;
+  Result<std::vector<QuarantineId>> list_orphans() override;
+  std::unique_ptr<DamagedStore> open_orphan(QuarantineId id) override;
   Status write_store(GroupId group, std::span<const NodeId> ids, ReadNode read,
                      std::string blob) override;
 

@@ -330,6 +330,49 @@ TEST(Rescue, BothARunThatIsCutShortAndItsRepeatGiveTheWarnings) {
   }
 }
 
+TEST(Rescue, TakesKeysThatNoGroupHoldsFromTheLatestOrphan) {
+  ClusterSettings settings{.servers = 6};
+  settings.server.replica.checkpoint_age = 500ms;
+  settings.server.control_plane.placement.slack_pages = 1 << 20;
+  settings.server.home.tidy_interval = 1h;
+  Disaster story(settings);
+  const GroupId target = story.stranger_to(kFirstGroup);
+  SimulatedServer& survivor = story.last_member_of(target);
+  story.leave_behind(survivor, target);
+  ASSERT_EQ(story.cluster.move({"m", "p"}, target), "");
+  const auto leave_orphan_on = [&](int member) {
+    story.cluster.wait(2s);
+    const PeerId holder{story.cluster.listing_of(kFirstGroup).members(member)};
+    story.cluster.server(holder)
+        .drive.orphans.emplace(target, store::Drive::Quarantined{})
+        ->second.store = story.cluster.leader_of(target).drive.stores[target];
+  };
+  // These take several pieces.
+  Rows rows;
+  for (int row = 0; row < 70; row++) rows[fmt::format("m{:02}", row)] = std::string(10'000, 'v');
+  for (const auto& [key, value] : rows) ASSERT_TRUE(story.alice.put(key, value).ok());
+  const WriteOptions options{.request_id = story.cluster.new_request_id()};
+  ASSERT_TRUE(story.alice.put("n", "earlier", options).ok());
+  for (const int member : {0, 1, 2}) leave_orphan_on(member);
+  ASSERT_TRUE(story.alice.put("n", rows["n"] = "later").ok());
+  leave_orphan_on(1);
+  ASSERT_EQ(story.cluster.move({"p", "s"}, target), "");
+  story.cluster.wait(1s);
+  story.lose_all_but(survivor, target);
+
+  Trap& later_pieces = story.cluster.intercept([](const Message& message) {
+    return message.control().rescue().refill().rows().range().low() > "m";
+  });
+  ASSERT_EQ(story.rescue().outcome, Outcome::kUnknown);
+  EXPECT_THAT(story.announced, HasSubstr(R"(No group holds the keys from "m" to "s")"));
+  later_pieces.disarm();
+  const std::string message = story.rescue().message;
+  EXPECT_THAT(message, HasSubstr(R"(to "p" came from an orphan)"));
+  EXPECT_THAT(message, HasSubstr(R"(LOST: all keys from "p" to "s".)"));
+  EXPECT_EQ(story.alice.put("n", "earlier", options).outcome, Outcome::kUnknown);
+  story.expect_to_last(rows);
+}
+
 TEST(Rescue, KeysThatTheLastCopyNeverReceivedAreReportedAndCanBeWrittenAgain) {
   Disaster story(6);
   const GroupId target = story.stranger_to(kFirstGroup);

@@ -97,6 +97,19 @@ class SimulatedQuarantine final : public Quarantine {
         found == drive_.quarantine.end() ? Drive::Quarantined{} : found->second, device_.behaviour);
   }
 
+  Result<std::vector<QuarantineId>> list_orphans() override {
+    std::vector<QuarantineId> ids;
+    for (const auto& [group, kept] : drive_.orphans) {
+      ids.push_back({group, !ids.empty() && ids.back().group == group ? ids.back().slot + 1 : 0});
+    }
+    return ids;
+  }
+
+  std::unique_ptr<DamagedStore> open_orphan(QuarantineId id) override {
+    const auto found = std::next(drive_.orphans.lower_bound(id.group), id.slot);
+    return std::make_unique<RottenStore>(found->second, device_.behaviour);
+  }
+
   Status write_store(GroupId group, std::span<const NodeId> ids, ReadNode read,
                      std::string blob) override {
     Drive::Store store{.checkpoint = {.blob = std::move(blob)}};
