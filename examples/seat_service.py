@@ -42,8 +42,8 @@ def unless_already(value):
     """Takes a "no" for a "yes" if the seat has this value, which an earlier request gave it."""
     try:
         yield
-    except (roamtree.AlreadyExists, roamtree.StepFailed) as no:
-        if no.entry is None or no.entry.value != value.encode():
+    except roamtree.AlreadyExists as no:
+        if no.entry.value != value.encode():
             raise
 
 
@@ -62,10 +62,11 @@ def buy(seat, buyer):
     held = roamtree.steps.expect(seat, f"held by {buyer}")
     sold = roamtree.steps.put(seat, f"sold to {buyer}")
     try:
-        with unless_already(f"sold to {buyer}"):
-            once(index.atomic, [held, sold, within_limit(seat.partition("/")[0], buyer, 1)])
-    except roamtree.StepFailed as no:
-        raise roamtree.No(NOT_HELD if no.step == held else OVER_LIMIT) from None
+        once(index.atomic, [held, sold, within_limit(seat.partition("/")[0], buyer, 1)])
+    except roamtree.StepFailed:
+        # If several steps fail, any of them may be named. So the seat tells what happened.
+        if (found := index.get(seat)) != sold.value:
+            raise roamtree.No(OVER_LIMIT if found == held.value else NOT_HELD) from None
     return "sold"
 
 

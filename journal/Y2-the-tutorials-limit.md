@@ -17,3 +17,8 @@ A tester who followed the manual bought four seats by `sell` and four by `hold` 
 ## Test
 
 Two tests of `tests/test_seat_service.py` failed with the former service, and a third lets a hold run out. The tester's script passes.
+
+## The attempt to break it
+
+The first fix went by which step had failed. A tester of time repeated the purchase of a sixth seat, with the counter in another group, and was told "over your limit" for a seat that was hers: a no may name any step that fails.
+`buy` now reads the seat after any no (`test_a_repeated_purchase_hears_the_same_though_its_count_is_in_another_group`).

@@ -2,6 +2,7 @@
 
 import http.client
 import os
+import re
 import subprocess
 import sys
 
@@ -43,6 +44,21 @@ def test_both_ways_to_buy_count_against_one_limit(office, index):
     assert office("/gala/sell?buyer=frank&order=2&seats=1") == (409, "over your limit")
     assert index("scan", *PATIENTLY).stdout.count("sold to frank") == 6
     assert index("get", "bought/gala/frank", *PATIENTLY).stdout == "6\n"
+
+
+def test_a_repeated_purchase_hears_the_same_though_its_count_is_in_another_group(office, index):
+    def group_of(key):
+        return re.findall(r"^branch, \w+ +(\d+)", index("explain", "get", key, expect=None).stdout, re.M)[-1:]
+
+    def are_apart():
+        index("prepare", "--from", "b", "--to", "h", "--for", 600, *PATIENTLY)
+        return group_of("bought/gala/frank") != group_of("gala/B/01")
+
+    index("load", "-", *PATIENTLY, stdin="".join(f"c{row:03}\tx\n" for row in range(300)))
+    assert office("/gala/sell?buyer=frank&order=1&seats=5")[0] == 200
+    assert office("/gala/B/01/hold?buyer=frank")[0] == 200
+    wait_until(are_apart)
+    assert [office("/gala/B/01/buy?buyer=frank") for _ in range(2)] == [(200, "sold")] * 2
 
 
 def test_a_hold_that_runs_out_counts_for_nothing(office, index):

@@ -48,6 +48,20 @@ TEST_F(AtomicHolds, NorIsItReadBesideALaterWrite) {
   EXPECT_EQ(hers.rows[0].key, "a sold");
 }
 
+TEST_F(AtomicHolds, ThatEndInTurnDoNotHoldUpAWriteThatOnlyErasesThem) {
+  Steps holds;
+  Steps erasures{S::put("a swept", "yes")};
+  for (int seat = 0; seat < 900; seat++) {
+    holds.push_back(S::insert("m" + std::to_string(seat), "alice", 1s + seat * 1ms));
+    erasures.push_back(S::erase(holds.back().key));
+  }
+  ASSERT_TRUE(run(holds).ok());
+  cluster.wait(1s);
+  const Instant began = cluster.now();
+  EXPECT_TRUE(run(erasures).ok());
+  EXPECT_LT(cluster.now() - began, 300ms);
+}
+
 TEST_F(AtomicHolds, TheirTimeLeftIsRightThoughTheGroupsTimesDiffer) {
   const pb::Directory::Group deciding = cluster.listing_of(cluster.owner_of("a"));
   std::vector<Host*> paused;

@@ -29,6 +29,8 @@ uint64_t end_of(std::string_view key, const Leadership& part) {
 
 void tell_of_holds(const pb::Continuation& prepare, const Leadership& part, pb::Reply& answer) {
   for (walk::StepReader steps(walk::steps_of(prepare)); const auto step = steps.next();) {
+    // These do the same whether or not the key is there.
+    if (step->kind == AtomicStep::Kind::kPut || step->kind == AtomicStep::Kind::kErase) continue;
     const uint64_t end_ms = end_of(step->key, part);
     // Another intent may keep a row that these steps took for absent.
     if (tree::has_expired(end_ms, part.group().time().now_ms())) continue;

@@ -11,7 +11,7 @@
 namespace roamtree::home {
 
 // Adds to the answer to a PREPARE, which has just been applied, the group's time and the first end
-// of any hold that its steps found.
+// of any hold that its steps rest on.
 void tell_of_holds(const pb::Continuation& prepare, const Leadership& part, pb::Reply& answer);
 
 // Until when all of those holds are sure to stand, if the PREPARE was sent at `asked_at`.
