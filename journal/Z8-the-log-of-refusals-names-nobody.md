@@ -12,7 +12,7 @@ A tester who checked a record of calls found that about a tenth of new clients' 
 
 ## Fix
 
-It adds the holder first.
+It adds the holder first. A first attempt did so before the link had read its preamble, and so named nobody at all; four tests caught that.
 
 ## Test
 

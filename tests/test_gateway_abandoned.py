@@ -7,7 +7,7 @@ import struct
 import time
 
 import pytest
-from harness import request_id, wait_until
+from harness import pause_when, request_id, wait_until
 
 SEATS = [f"seat{number:03}" for number in range(120)]
 
@@ -116,3 +116,40 @@ def test_the_write_of_a_client_that_has_left_is_not_retried_until_the_timeout(ne
     assert wire.read().code in ("REFUSED", "UNKNOWN")
     cluster.up()
     assert warm_gateway(cluster, new_gateway).wire()("GET", "seat") is None
+
+
+def send_and_close(wire, *commands):
+    """In one packet, as when the kernel sends again what a closed socket held."""
+    wire.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+    wire.send(*commands)
+    wire.socket.shutdown(socket.SHUT_WR)
+
+
+@pytest.mark.parametrize("gateways", [1, 2])
+def test_a_write_that_comes_late_together_with_its_close(cluster, new_gateway, key, gateways):
+    first, *others = [warm_gateway(cluster, new_gateway) for _ in range(gateways)]
+    late = first.wire()
+    assert late("ECHO", "here") == "here"
+    time.sleep(1)
+    buyer = [first, *others][-1].wire()
+    assert buyer("SET", key, "sold") == "OK"
+    send_and_close(late, ("SET", key, "held"))
+    assert late.read().startswith("REFUSED")
+    assert buyer("GET", key) == "sold"
+
+
+@pytest.mark.parametrize("is_new", [False, True], ids=["an-old-connection", "one-not-yet-accepted"])
+def test_a_gateway_that_wakes_begins_no_write_of_a_client_that_has_left(cluster, new_gateway, key, is_new):
+    paused, other = (warm_gateway(cluster, new_gateway) for _ in range(2))
+    late = paused.wire()
+    assert late("ECHO", "here") == "here"
+    pause_when(paused.process, lambda: True)
+    try:
+        late = paused.wire() if is_new else late
+        send_and_close(late, ("SET", key, "held"))
+        assert other.wire()("SET", key, "sold") == "OK"
+        time.sleep(1)
+    finally:
+        paused.process.send_signal(signal.SIGCONT)
+    assert late.read().startswith("REFUSED")
+    assert other.wire()("GET", key) == "sold"

@@ -127,16 +127,17 @@ def test_phpredis_never_takes_a_write_after_multi_for_a_seat_that_is_taken(gatew
         $seat = $argv[2];
         foreach ([fn() => $redis->multi(), fn() => $redis->set($seat, 'ann', ['NX']),
                   fn() => $redis->setnx($seat, 'ann'), fn() => $redis->del($seat),
-                  fn() => $redis->rawCommand('DISCARD'), fn() => $redis->setnx($seat, 'bob')] as $call) {
+                  fn() => $redis->exec(), fn() => $redis->connect('127.0.0.1', (int)$argv[1]),
+                  fn() => $redis->setnx($seat, 'bob')] as $call) {
             try {
-                echo var_export($call(), true), ' ';
+                echo ($result = $call()) === $redis ? 'queued' : var_export($result, true), ' ';
             } catch (RedisException $error) {
                 echo 'threw ';
             }
         }"""
     output = subprocess.check_output(["php", "-r", program, str(gateway.port), key], text=True,
                                      timeout=TIMEOUT_S)
-    assert output.split() == ["threw"] * 5 + ["true"]
+    assert output.split() == ["queued"] * 4 + ["threw", "true", "true"]
 
 
 @pytest.mark.parametrize("call", ["get('seat')", "set('free', 'ann', ['NX'])", "scan($cursor)"])

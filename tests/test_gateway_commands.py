@@ -16,9 +16,9 @@ AS_IN_REDIS = """
     SET K a NX XX, SET K a EX 1 PX 1, SET K a EX 0, SET K a PX -1, SET K a EX x, SET K a EX,
     SET K a EX 9223372036854775807, SETEX K 0 a, SET K, GET, GET K K, set K z nx get,
     SET M a NX NX, SET M b XX XX GET GET, SET M c EX x EX 1000, SET M a EX 01000, SET M a PX -0,
-    SET M a KEEPTTL EX 1, GETDEL M, SELECT 00, CLIENT NONSENSE,
+    SET M a KEEPTTL EX 1, GETDEL M, SELECT 00, SELECT 0, CLIENT NONSENSE,
     SCAN x, SCAN 0 COUNT 0, SCAN 0 MATCH, SCAN 0 MATCH K, SCAN 0 TYPE hash,
-    PING, PING a, PING a b, ECHO a, SELECT 0, SELECT 99, AUTH a, HELLO 4, NONSENSE,
+    PING, PING a, PING a b, ECHO a, SELECT 0, SELECT 99, SELECT 0, AUTH a, HELLO 4, NONSENSE,
     CLIENT GETNAME, CLIENT SETNAME me, CLIENT GETNAME, CONFIG GET nonsense, COMMAND INFO nonsense
 """
 
@@ -178,7 +178,7 @@ def test_nothing_pretends_to_be_atomic(gateway, key):
     wire = gateway.wire()
     assert "atomic" in wire("MSET", key, "a")
     assert codes(wire.pipeline(("MULTI",), ("SET", key, "a"), ("EXEC",), ("GET", key),
-                               ("SET", key, "b"))) == ["EXECABORT"] * 3 + [None, "OK"]
+                               ("SET", key, "b"))) == ["OK", "EXECABORT", "EXECABORT", None, "OK"]
 
 
 @pytest.mark.sanitized

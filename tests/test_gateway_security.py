@@ -54,6 +54,7 @@ def test_nothing_is_done_or_told_before_the_password(cluster, new_gateway, passw
     assert wire("HELLO", 3, "AUTH", "default", "open").code == "WRONGPASS"
     assert wire("GET", key).code == "NOAUTH"
     assert wire("HELLO", 3, "AUTH", "default", "open sesame")["proto"] == 3
+    assert wire("SELECT", 0) == "OK"
     assert wire("SET", key, "x" * MAX_VALUE_BYTES) == "OK"
     with pytest.raises((redis.AuthenticationError, redis.ResponseError)):
         gateway.redis(password="wrong").get(key)

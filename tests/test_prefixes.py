@@ -167,6 +167,8 @@ def test_a_gateway_keeps_to_its_prefixes_and_admits_no_client_that_has_some(team
     assert wire("SCAN", 0, "MATCH", team.shared + "*")[1] == [team.shared + "1"]
     for words in (["GET", team.other + "1"], ["SET", team.shared + "1", "x"], ["DEL", team.other + "1"]):
         assert wire(*words).code == "NOPERM"
+    assert wire("DEL", team.own + "2", team.other + "1").code == "NOPERM"
+    assert wire("GET", team.own + "2") == "x"
     gateway = new_gateway(team.locked.cluster, "--credentials", certs / "read-write", "--tls",
                           certs / "server", "--client-certificates", *PATIENTLY)
     assert gateway.wire(tls=tls_context(certs / "read-only"))("GET", team.other + "1") == SECRET

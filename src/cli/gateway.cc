@@ -49,6 +49,7 @@ void run_gateway(gateway::Settings settings, const ClientOptions& cluster) {
   const auto cluster_tls = load_tls_of_service(cluster.credentials, Role::kReadOnly);
   const auto port_tls = load_tls_of_service(settings.tls, Role::kReadOnly);
   settings.has_read_only_credentials = cluster_tls && cluster_tls->role() < Role::kReadWrite;
+  if (cluster_tls) settings.prefixes = cluster_tls->prefixes();
   require_addresses_are_up({settings.listen, settings.http});
   net::allow_many_descriptors();
   std::signal(SIGPIPE, SIG_IGN);

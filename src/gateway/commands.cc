@@ -51,19 +51,6 @@ constexpr auto kCommands = std::to_array<Command>({
     {"command", -1, kConnection, kNone, describe_commands, "The commands that there are"},
 });
 
-// Clients send a whole transaction without waiting to hear that MULTI has failed. Its writes must
-// not then be run one by one. None of these errors has the code ERR, which phpredis turns into the
-// same `false` as a seat that is taken.
-void reject_transactions(std::string_view name, Context& context) {
-  if (is_word(name, "multi")) {
-    context.in_transaction = true;
-    throw Rejection("EXECABORT roamtree has no transactions: use a pipeline without MULTI");
-  }
-  if (!is_word(name, "exec") && !is_word(name, "discard")) return;
-  context.in_transaction = false;
-  throw Rejection("EXECABORT roamtree has no transactions, and wrote nothing since MULTI");
-}
-
 // A web page can make a browser post to loopback, and the lines of its body would be commands.
 void reject_browsers(std::string_view name, Context& context) {
   if (!is_word(name, "post") && !is_word(name, "host:")) return;
@@ -78,20 +65,22 @@ bool is_another_library(std::string_view name) {
   return std::ranges::any_of(kLibraries, [&](auto library) { return name.starts_with(library); });
 }
 
-// phpredis does not name itself, but it speaks only RESP2, and spells its commands in capitals. At
-// an error in reply to one of these it does not throw. Its mget() and keys() return `false`, which
-// reads as absent keys. A scan ends as if it were complete, and the error's text is taken for the
-// next command's reply.
+// phpredis does not name itself, but it speaks only RESP2, and spells its commands in capitals.
+bool might_be_phpredis(std::string_view name, const Context& context) {
+  return context.protocol == Protocol::kResp2 && std::ranges::none_of(name, absl::ascii_islower) &&
+         !is_another_library(context.library);
+}
+
+// At an error in reply to one of these, phpredis does not throw. Its mget() and keys() return
+// `false`, which reads as absent keys, and its exec() `false` or an empty list. A scan ends as if
+// it were complete, and the error's text is taken for the next command's reply.
 bool might_mislead_phpredis(std::string_view name, const Context& context) {
   constexpr auto kNames =
       std::to_array<std::string_view>({"MGET", "KEYS", "SCAN", "HSCAN", "SSCAN", "ZSCAN"});
-  if (context.protocol != Protocol::kResp2 || std::ranges::any_of(name, absl::ascii_islower)) {
-    return false;
-  }
-  const bool is_silent =
-      std::ranges::count(kNames, name) > 0 ||
-      (find_command(name) == nullptr && is_among(name, kMissingWithSilentErrors));
-  return is_silent && !is_another_library(context.library);
+  if (!might_be_phpredis(name, context)) return false;
+  if (context.transaction) return name == "EXEC" && !context.transaction->has_had_error;
+  return std::ranges::count(kNames, name) > 0 ||
+         (find_command(name) == nullptr && is_among(name, kMissingWithSilentErrors));
 }
 
 // For one of those commands.
@@ -110,16 +99,57 @@ bool has_the_form_of_phpredis(const Words& words) {
          absl::SimpleAtoi(words[options - 1], &unsigned_cursor);
 }
 
+// A transaction fails at its EXEC, since that is where every client expects a failure. Some stop
+// reading at an earlier error, and take the rest of the replies for those of later commands. No
+// refusal has the code ERR, which phpredis turns into the same `false` as a seat that is taken.
+//
+// Returns nothing for a command that is no part of a transaction.
+std::optional<Job> plan_transaction(std::string_view name, Context& context) {
+  constexpr auto kRefusal =
+      "EXECABORT roamtree has no transactions, and runs nothing after MULTI: use a pipeline "
+      "without it";
+  std::optional<Transaction>& transaction = context.transaction;
+  if (is_word(name, "exec") || is_word(name, "discard")) {
+    const bool was_open = std::exchange(transaction, std::nullopt).has_value();
+    if (is_word(name, "exec")) throw Rejection(kRefusal);
+    // phpredis's destructor may send one, and any other code would be a fatal error there.
+    if (!was_open) throw Rejection("ERR DISCARD without MULTI");
+    return Job{.reply = reply::ok()};
+  }
+  if (is_word(name, "multi")) {
+    if (transaction) throw Rejection(kRefusal);
+    transaction = {.is_pipelined = context.has_input_behind};
+    return Job{.reply = reply::ok()};
+  }
+  if (!transaction || is_among(name, " quit reset ")) return std::nullopt;
+  // An earlier error spares a client that might be phpredis the loss of its connection at EXEC.
+  // Those that send a transaction all at once read all of its replies.
+  if (transaction->is_pipelined && might_be_phpredis(name, context)) {
+    transaction->has_had_error = true;
+    throw Rejection(kRefusal);
+  }
+  return Job{.reply = reply::status("QUEUED")};
+}
+
+// The servers would refuse each key by itself, and so leave a command half done.
+void check_prefixes(const Job& job, const Prefixes* prefixes) {
+  if (prefixes == nullptr || !job.is_write()) return;
+  for (const Call& call : job.calls) {
+    if (call.is_for_impossible_row() || contains_key(prefixes->writable(), call.key)) continue;
+    throw Rejection("NOPERM " + prefixes->explain_refusal("write '" + escape(call.key) + "'"));
+  }
+}
+
 void check_access(const Command& command, const Context& context) {
+  if (context.wants_other_database && (command.access == kRead || command.access == kWrite)) {
+    throw unsupported(
+        "roamtree has only database 0, and this connection has asked for another; "
+        "use database 0, and keep keys apart by a prefix.");
+  }
   if (command.access != kWrite) return;
   if (context.read_only) throw Rejection("NOPERM This connection's certificate is read-only.");
   if (context.shared_state.settings.has_read_only_credentials) {
     throw Rejection("NOPERM This gateway's credentials are read-only.");
-  }
-  if (context.in_transaction) {
-    throw Rejection(
-        "EXECABORT roamtree has no transactions, and this connection has sent MULTI; it may "
-        "write again after EXEC or DISCARD, or connect again");
   }
 }
 
@@ -142,18 +172,23 @@ Job plan_next_command(Arguments& arguments, Context& context) {
   const std::string name = arguments.take();
   const Command* command = find_command(name);
   if (command == nullptr) reject_browsers(name, context);
+  // Clients carry on after a SELECT that is refused, whatever the reason. Only one that runs can
+  // bring them back to database 0.
+  if (command != nullptr && command->name == "select") {
+    context.wants_other_database |= arguments.peek() != "0";
+  }
   if (!context.authenticated && (command == nullptr || command->access != kBeforeAuth)) {
     throw Rejection("NOAUTH Authentication required.");
   }
-  if (command == nullptr) {
-    reject_transactions(name, context);
-    throw unknown_command(name);
-  }
+  if (std::optional<Job> job = plan_transaction(name, context)) return *std::move(job);
+  if (command == nullptr) throw unknown_command(name);
   if (command->arity < 0 ? words < -command->arity : words != command->arity) {
     throw Rejection(fmt::format("ERR wrong number of arguments for '{}' command", command->name));
   }
   check_access(*command, context);
-  return command->plan(arguments, context);
+  Job job = command->plan(arguments, context);
+  check_prefixes(job, context.shared_state.settings.prefixes.get());
+  return job;
 }
 
 Job plan_for_fault(const RequestReader& reader, const Context& context) {

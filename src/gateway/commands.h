@@ -38,6 +38,13 @@ struct SharedState {
   Counters counters;
 };
 
+// A transaction, of which no command is ever run.
+struct Transaction {
+  // The client did not wait for the reply to MULTI.
+  bool is_pipelined = false;
+  bool has_had_error = false;
+};
+
 // The state of one connection, which is what a command knows besides its arguments. A command
 // changes it as soon as the command is read, so that the change applies to exactly the commands
 // that were sent after it.
@@ -54,8 +61,12 @@ struct Context {
   int wrong_passwords = 0;
   // Set if the role in the client's certificate does not allow writes.
   bool read_only = false;
-  // Between a MULTI, which is refused, and its EXEC or DISCARD.
-  bool in_transaction = false;
+  // The last SELECT did not ask for database 0, so no command on keys is meant for that one.
+  bool wants_other_database = false;
+  // Set between a MULTI and its EXEC or DISCARD.
+  std::optional<Transaction> transaction;
+  // Whether the client sent more without waiting for this command's reply.
+  bool has_input_behind = false;
   // Nothing after this command is read.
   bool closing = false;
 };

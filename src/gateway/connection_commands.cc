@@ -89,8 +89,10 @@ std::string answer_client(Arguments& arguments, Context& context) {
     if (arguments.take_if("lib-name")) context.library = arguments.take().substr(0, kMaxNameBytes);
     return reply::ok();
   }
-  throw unknown_subcommand("client", arguments.peek(),
-                           "CLIENT has ID, GETNAME, SETNAME and SETINFO");
+  const std::string name = arguments.take();
+  // A client that has asked for no replies would take them for those of later commands.
+  context.closing |= is_word(name, "reply") && is_among(arguments.peek(), " off skip ");
+  throw unknown_subcommand("client", name, "CLIENT has ID, GETNAME, SETNAME and SETINFO");
 }
 
 }  // namespace
@@ -128,8 +130,9 @@ Job client(Arguments& arguments, Context& context) {
   return {.reply = answer_client(arguments, context)};
 }
 
-Job select(Arguments& arguments, Context& /*context*/) {
+Job select(Arguments& arguments, Context& context) {
   const int64_t database = arguments.take_integer();
+  context.wants_other_database = database != 0;
   if (database == 0) return {.reply = reply::ok()};
   if (database > 0 && database < kDatabasesOfRedis)
     throw unsupported("roamtree has only database 0.");

@@ -52,7 +52,16 @@ void Conversation::receive(std::string_view bytes) {
 void Conversation::complete(Ticket ticket, Result result) {
   context_.shared_state.counters.calls_refused += result.outcome == Outcome::kRefused;
   context_.shared_state.counters.calls_unknown += result.outcome == Outcome::kUnknown;
-  pipeline_.complete(ticket, std::move(result), start_);
+  if (pipeline_.complete(ticket, std::move(result), start_)) refuse_all_that_wait();
+}
+
+// Otherwise others would see a pipeline's end without its start. And with the cluster down, each
+// command would wait out the timeout in its turn.
+void Conversation::refuse_all_that_wait() {
+  read_commands(SIZE_MAX);
+  // Nothing shows where a pipeline ends that has not all been read, so the connection ends.
+  context_.closing |= reader_.has_more() || has_unread_input_;
+  pipeline_.refuse_waiting("it waited behind a command that was refused");
 }
 
 void Conversation::consume_output(size_t bytes) {
@@ -120,6 +129,7 @@ size_t Conversation::read_commands(size_t most) {
 
 void Conversation::add(Words words) {
   const size_t bytes = bytes_of(words);
+  context_.has_input_behind = reader_.has_more();
   pipeline_.add(plan(std::move(words), context_), bytes);
 }
 

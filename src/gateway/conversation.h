@@ -26,6 +26,8 @@ class Conversation {
   // The methods down to `make_read_only` only record an event, though `complete` may start a job's
   // next wave. Follow them with `advance`.
   void receive(std::string_view bytes);
+  // Whether more input has arrived than `receive` has been given.
+  void note_unread_input(bool has_some) { has_unread_input_ = has_some; }
   void complete(Ticket ticket, Result result);
   void consume_output(size_t bytes);
   // The client will send nothing more. What it has sent is still answered.
@@ -51,6 +53,8 @@ class Conversation {
   std::string_view output() const { return std::string_view(output_).substr(consumed_); }
   // Whether so much output is waiting that `advance` does nothing.
   bool is_backed_up() const;
+  // Whether every command that has arrived has been answered.
+  bool is_idle() const { return starved_ && !has_unread_input_ && !login_ && pipeline_.is_empty(); }
   // Whether all the output that there will ever be has been consumed.
   bool is_over() const;
   // Whether a scan has failed by closing, so that the end of the connection is its only answer.
@@ -72,12 +76,14 @@ class Conversation {
   // Returns how many it read.
   size_t read_commands(size_t most);
   void add(Words words);
+  void refuse_all_that_wait();
 
   Context context_;
   const StartCall start_;
   RequestReader reader_;
   // The reader holds no whole command.
   bool starved_ = true;
+  bool has_unread_input_ = false;
   bool input_ended_ = false;
   std::optional<Words> login_;
   Pipeline pipeline_{context_.shared_state.rows};

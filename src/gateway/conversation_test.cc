@@ -233,6 +233,36 @@ TEST_F(ConversationTest, ARefusalTakesThoseWaitingWithItButNotTheConnection) {
   EXPECT_THAT(running(), ElementsAre("c"));
 }
 
+TEST_F(ConversationTest, ARefusalEndsAPipelineThatHasNotAllBeenRead) {
+  std::string commands;
+  for (size_t count = 0; count < 2 * kMaxRows; count++) commands += "SET a 1\n";
+  send(commands);
+  answer("a", {.outcome = Outcome::kRefused});
+  replies();
+  EXPECT_THAT(running(), IsEmpty());
+  EXPECT_TRUE(conversation.is_over());
+}
+
+TEST_F(ConversationTest, AfterARefusedSelectNoKeyIsUsedUntilASelectHasRun) {
+  send("SELECT 1\nGET a\nSET a 1\nDEL a\nscan 0\nmulti\nselect 0\nexec\nSET a 1\n");
+  EXPECT_THAT(running(), IsEmpty());
+  send("SELECT 0\nGET b\n");
+  EXPECT_THAT(running(), ElementsAre("b"));
+}
+
+TEST_F(ConversationTest, ATransactionFailsAtItsEndAndRunsNothing) {
+  send("MULTI\n");
+  send("SET a 1\nGET a\nexec\n");
+  EXPECT_THAT(replies(), StartsWith("+OK\r\n+QUEUED\r\n+QUEUED\r\n-EXECABORT "));
+  EXPECT_THAT(running(), IsEmpty());
+}
+
+TEST_F(ConversationTest, AClientThatWillReadNoRepliesLosesItsConnection) {
+  send("CLIENT REPLY OFF\nSET a 1\n");
+  EXPECT_THAT(replies(), StartsWith("-UNSUPPORTED "));
+  EXPECT_TRUE(conversation.is_over());
+}
+
 TEST_F(ConversationTest, ADelThatGotPartOfTheWayIsNotCalledRefused) {
   send("DEL a b\n");
   answer("a");

@@ -12,31 +12,21 @@
 namespace roamtree::gateway {
 namespace {
 
-// Closing a socket with input unread resets it, and the client may lose its last replies. So the
-// client gets this long to read them and close first.
-constexpr Duration kLinger = 1s;
-// The pause before a failed scan ends its connection. If phpredis finds the connection closed when
-// it begins to read, it opens another, and waits there for the reply until its read timeout.
-constexpr Duration kPauseAfterFailedScan = 500ms;
-
 // A connection's tag in the poller is its ID, and those count up from one.
 constexpr uint64_t kListenerTag = UINT64_MAX;
-// The most that a turn reads from one connection, so that it cannot starve the others.
-constexpr size_t kReadBytes = 64 << 10;
-// And the most commands, since a short one can have a long reply.
-constexpr size_t kCommandsPerTurn = 256;
 // Connections for which this leaves no time wait for the next turn.
 constexpr Duration kUsersTimePerTurn = 10ms;
 // About what the cluster spends on a row. By this the budget of rows is shared as time is.
 constexpr Duration kTimePerRow = 10us;
-// A stranger can have many connections, so each is read less, and all share a part of the turn.
-constexpr size_t kStrangerReadBytes = 4 << 10;
+// A stranger can have many connections, so all share a part of the turn.
 constexpr Duration kStrangersTimePerTurn = 5ms;
 // Strangers may have one part in this many of the memory for buffers.
 constexpr size_t kStrangersShare = 8;
 constexpr int kMostAcceptsPerTurn = 64;
 // The timeouts that a sweep enforces are a second or more.
 constexpr Duration kSweepInterval = 500ms;
+// The gateway wakes for each sweep, so it has been paused if a turn takes this long.
+constexpr Duration kPause = kSweepInterval + kTimeForDeparted;
 // The time for clients to read their last replies, once the calls that were running at a stop have
 // ended.
 constexpr Duration kLastWords = 2s;
@@ -58,96 +48,6 @@ std::optional<std::string> check_settings(const Settings& settings) {
 }
 
 }  // namespace
-
-Connection::Connection(Stream stream, std::string host, SharedState& shared_state, uint64_t id,
-                       StartCall start, Instant now)
-    : stream_(std::move(stream)),
-      host_(std::move(host)),
-      owner_(host_),
-      conversation_(shared_state, id, std::move(start)),
-      client_timeout_(shared_state.settings.client_timeout),
-      opened_at_(now) {}
-
-void Connection::note_event(uint32_t epoll_events) {
-  if (stream_) stream_->note_event(epoll_events);
-}
-
-bool Connection::serve(std::span<char> buffer, Instant now) {
-  if (!stream_) return false;
-  bool was_backed_up = false;
-  bool has_commands_left = false;
-  if (stream_->has_output_ended()) {
-    stream_->read(buffer, kReadBytes);
-  } else {
-    // The rest of an oversized command is thrown away, so that its sender is reading by the end.
-    if (ends_at_) stream_->read(buffer, kReadBytes);
-    if (conversation_.wants_input()) read(buffer);
-    if (!stream_->is_broken()) has_commands_left = conversation_.advance(kCommandsPerTurn);
-    was_backed_up = conversation_.is_backed_up();
-    write(now);
-  }
-  if (stream_->is_broken() || (stream_->has_output_ended() && stream_->has_input_ended())) {
-    drop();
-    return false;
-  }
-  if (has_commands_left) return true;
-  if (was_backed_up && !conversation_.is_backed_up()) return true;
-  return stream_->may_read() &&
-         (conversation_.wants_input() || stream_->has_output_ended() || ends_at_);
-}
-
-void Connection::use_budget() {
-  if (stream_ && !stream_->is_broken()) conversation_.start_ready();
-}
-
-void Connection::read(std::span<char> buffer) {
-  const std::string_view bytes =
-      stream_->read(buffer, is_stranger() ? kStrangerReadBytes : kReadBytes);
-  if ((stream_->is_established() || !bytes.empty()) && !std::exchange(role_known_, true)) {
-    if (stream_->is_read_only()) conversation_.make_read_only();
-    owner_ += " " + stream_->holder();
-  }
-  if (!bytes.empty()) conversation_.receive(bytes);
-  if (stream_->has_input_ended()) conversation_.end_input();
-}
-
-void Connection::write(Instant now) {
-  const size_t written = stream_->write(conversation_.output());
-  conversation_.consume_output(written);
-  if (conversation_.is_over()) {
-    if (conversation_.is_broken_off() && !ends_at_) ends_at_ = now + kPauseAfterFailedScan;
-    if (now >= ends_at_.value_or(now)) stream_->end_output();
-    waiting_since_ = now;
-  } else if (conversation_.output().empty()) {
-    waiting_since_.reset();
-  } else if (written > 0 || !waiting_since_) {
-    waiting_since_ = now;
-  }
-}
-
-bool Connection::is_stranger() const {
-  return stream_ && (!stream_->is_established() || !conversation_.is_authenticated());
-}
-
-std::optional<Departure> Connection::departure() const {
-  if (!stream_ || stream_->is_broken()) return Departure::kGone;
-  if (stream_->has_hung_up() || stream_->has_input_ended()) return Departure::kHungUp;
-  return std::nullopt;
-}
-
-bool Connection::is_overdue(Instant now) const {
-  if (!stream_) return false;
-  // A client keeps its place behind guessers for as long as it cares to wait.
-  const bool is_kept_waiting = conversation_.waits_to_log_in() && !stream_->has_hung_up();
-  if (is_stranger() && !is_kept_waiting && now - opened_at_ > client_timeout_) return true;
-  if (!waiting_since_) return false;
-  return now - *waiting_since_ > (stream_->has_output_ended() ? kLinger : client_timeout_);
-}
-
-void Connection::drop() {
-  stream_.reset();
-  conversation_.abandon();
-}
 
 Gateway::Gateway(Settings settings, ClientOptions cluster)
     : shared_state_(std::move(settings), Random::from_entropy()),
@@ -175,10 +75,10 @@ std::optional<std::string> Gateway::listen() {
 void Gateway::run() {
   while (listener_ || (!connections_.empty() && clock_.now() < abandon_at_)) {
     wait();
+    look_for_pause();
     if (tls_) clock_watch_.look(clock_.now());
     if (stopping_ && listener_) wind_down();
     if (may_accept_) accept_waiting();
-    sequencer_.note_backlog(std::exchange(had_backlog_, may_accept_) || may_accept_);
     sequencer_.start_added();
     take_completions();
     if (clock_.now() >= sweep_at_) {
@@ -214,19 +114,22 @@ void Gateway::take_snapshot() {
 }
 
 void Gateway::wait() {
+  sequencer_.release_held();
   std::unique_lock lock(mutex_);
   const bool sleeps = completions_.empty() && due_.empty() && due_users_.empty() &&
                       due_strangers_.empty() && !may_accept_ && !sequencer_.has_added();
   asleep_ = sleeps;
   lock.unlock();
-  const Instant wake_at =
-      std::min({sweep_at_, logins_.next_due(), ending_.empty() ? kNever : ending_.front().first});
+  const Instant wake_at = std::min({sweep_at_, logins_.next_due(), sequencer_.next_due(),
+                                    ending_.empty() ? kNever : ending_.front().first});
+  const Instant began = clock_.now();
   // The sequencer must hear of every hang-up, and one poll may not have room for all.
-  size_t events = take_events(sleeps ? wake_at - clock_.now() : 0ns);
+  size_t events = take_events(sleeps ? wake_at - began : 0ns);
   for (size_t taken = events; events == net::Poller::kMaxEvents && taken <= connections_.size();
        taken += events) {
     events = take_events(0ns);
   }
+  if (!may_accept_) none_waited_at_ = began;
   if (!handshakes_) return;
   for (const uint64_t id : handshakes_->take_done()) due_.push_back(id);
 }
@@ -238,11 +141,17 @@ size_t Gateway::take_events(Duration timeout) {
     may_accept_ |= tag == kListenerTag;
     if (const auto found = connections_.find(tag); found != connections_.end()) {
       found->second->note_event(event.events);
-      note_departure(tag, *found->second);
+      note_departure(*found->second);
       due_.push_back(tag);
     }
   }
   return events.size();
+}
+
+void Gateway::look_for_pause() {
+  const Instant now = clock_.now();
+  if (now - std::exchange(awake_at_, now) < kPause) return;
+  for (const auto& [id, connection] : connections_) connection->caller().presence.note_pause(now);
 }
 
 void Gateway::accept_waiting() {
@@ -300,19 +209,26 @@ void Gateway::admit(net::Descriptor socket, std::string host) {
   const uint64_t id = ++shared_state_.counters.connections;
   if (!poller_.watch(socket, id)) return;
   connections_by_host_[host]++;
-  const auto start_call = [this, id](Ticket ticket, Call call) {
-    sequencer_.add(id, ticket, std::move(call));
-  };
+  const Instant now = clock_.now();
+  const Arrival arrival = arrival_of(socket);
+  // The kernel's ticks would date a script's connection before the end of its last one.
+  const bool has_waited = arrival.age >= kTimeForDeparted;
+  const Instant made_at = now - arrival.age;
+  Presence presence(has_waited ? made_at : std::max(made_at, none_waited_at_), arrival.round_trip);
+  if (arrival.age >= kPause) presence.note_pause(now);
   Stream stream =
       tls_ ? Stream(std::move(socket), *tls_, *handshakes_, host, id) : Stream(std::move(socket));
+  Caller caller{id, presence, stream.close_detector()};
   connections_[id] = std::make_unique<Connection>(std::move(stream), std::move(host), shared_state_,
-                                                  id, start_call, clock_.now());
-  count(id, *connections_[id], clock_.now());
+                                                  std::move(caller), sequencer_, now);
+  count(id, *connections_[id], now);
   shared_state_.counters.connected = connections_.size();
 }
 
-void Gateway::note_departure(uint64_t id, const Connection& connection) {
-  if (const auto departure = connection.departure()) sequencer_.note_departure(id, *departure);
+void Gateway::note_departure(Connection& connection) {
+  if (const auto departure = connection.departure()) {
+    sequencer_.note_departure(connection.caller(), *departure);
+  }
 }
 
 void Gateway::start(Origin origin, Call call, Timeout timeout) {
@@ -438,13 +354,12 @@ void Gateway::serve(uint64_t id, Instant now) {
   if (connection.is_queued) queued_.erase({connection.owner(), id});
   if (--connections_by_host_[connection.host()] == 0) connections_by_host_.erase(connection.host());
   connections_.erase(id);
-  sequencer_.forget(id);
   shared_state_.counters.connected = connections_.size();
 }
 
 // Brings the sums and queues up to date. Call it whenever the connection may have changed.
 void Gateway::count(uint64_t id, Connection& connection, Instant now) {
-  note_departure(id, connection);
+  note_departure(connection);
   buffered_bytes_ -= std::exchange(connection.counted_bytes, connection.buffered_bytes());
   buffered_bytes_ += connection.counted_bytes;
   if (connection.is_stranger()) {
@@ -496,7 +411,8 @@ void Gateway::drop_overdue() {
   sweep_at_ = now + kSweepInterval;
   may_accept_ = static_cast<bool>(listener_);
   for (const auto& [id, connection] : connections_) {
-    if (connection->is_overdue(now)) drop(id);
+    if (connection->enforce_timeouts(now)) drop(id);
+    if (connection->is_slow_reader()) due_.push_back(id);
   }
 }
 

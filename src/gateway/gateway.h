@@ -30,7 +30,7 @@
 #include <utility>
 #include <vector>
 
-#include "gateway/conversation.h"
+#include "gateway/connection.h"
 #include "gateway/login_queue.h"
 #include "gateway/sequencer.h"
 #include "gateway/strangers.h"
@@ -42,61 +42,6 @@
 #include "roamtree/client.h"
 
 namespace roamtree::gateway {
-
-// One client: a Conversation carried over a Stream, and the rules for giving up on that client.
-class Connection {
- public:
-  Connection(Stream stream, std::string host, SharedState& shared_state, uint64_t id,
-             StartCall start, Instant now);
-
-  void note_event(uint32_t epoll_events);
-  Conversation& conversation() { return conversation_; }
-
-  // Reads once, runs what it can, and writes. Returns whether there is more to do at once.
-  bool serve(std::span<char> buffer, Instant now);
-  // Starts the commands that waited for the budget of rows. Follow it with `serve`.
-  void use_budget();
-  bool is_stranger() const;
-  // Empty while the client may yet send more.
-  std::optional<Departure> departure() const;
-  // Whether the client has taken too long to prove who it is, to read, or to leave.
-  bool is_overdue(Instant now) const;
-  // Set once a scan has failed by closing. Serve the connection at that time, and it ends.
-  std::optional<Instant> ends_at() const { return ends_at_; }
-  // Closes the socket. Commands that have not started never will.
-  void drop();
-
-  // A connection counts against the limits until it is finished. Otherwise a client could
-  // disconnect and leave any number of calls behind.
-  bool is_finished() const { return !stream_ && !conversation_.has_calls_in_flight(); }
-  const std::string& host() const { return host_; }
-  // It is the host alone until the handshake is over.
-  const std::string& owner() const { return owner_; }
-  size_t buffered_bytes() const { return stream_ ? conversation_.buffered_bytes() : 0; }
-
-  // Kept by the Gateway: the bytes that it last counted for this connection, and whether it is
-  // queued for the budget of rows, for time, for the check of its password, and to end.
-  size_t counted_bytes = 0;
-  bool is_queued = false;
-  bool waits_for_time = false;
-  bool waits_for_login = false;
-  bool waits_to_end = false;
-
- private:
-  void read(std::span<char> buffer);
-  void write(Instant now);
-
-  std::optional<Stream> stream_;
-  const std::string host_;
-  std::string owner_;
-  Conversation conversation_;
-  const Duration client_timeout_;
-  const Instant opened_at_;
-  bool role_known_ = false;
-  // Since when the client has taken none of the replies that wait, or has been asked to leave.
-  std::optional<Instant> waiting_since_;
-  std::optional<Instant> ends_at_;
-};
 
 class Gateway {
  public:
@@ -132,12 +77,13 @@ class Gateway {
   void wait();
   // Polls once, and returns how many events there were.
   size_t take_events(Duration timeout);
+  void look_for_pause();
   void accept_waiting();
   bool has_room_for(const std::string& host) const;
   bool make_room(net::Descriptor& socket, const std::string& host);
   void admit(net::Descriptor socket, std::string host);
   void start(Origin origin, Call call, Timeout timeout);
-  void note_departure(uint64_t id, const Connection& connection);
+  void note_departure(Connection& connection);
   void hand_back(Completion completion);
   void take_completions();
   void serve_due();
@@ -160,8 +106,9 @@ class Gateway {
   std::unique_ptr<net::HandshakeWorker> handshakes_;
   net::Descriptor listener_;
   bool may_accept_ = false;
-  // Whether the last turn left connections waiting to be accepted.
-  bool had_backlog_ = false;
+  // No connection that waits to be accepted had come by this time.
+  Instant none_waited_at_ = clock_.now();
+  Instant awake_at_ = clock_.now();
   std::atomic<bool> stopping_ = false;
   // When connections are next checked for timeouts, and when a stop gives up waiting for them.
   Instant sweep_at_{};

@@ -116,12 +116,16 @@ bool Pipeline::is_busy(const KeyRange& range) const {
   return after != busy_.begin() && is_below(range.low, std::prev(after)->second);
 }
 
-void Pipeline::complete(Ticket ticket, Result result, const StartCall& start) {
+bool Pipeline::complete(Ticket ticket, Result result, const StartCall& start) {
   Entry& entry = entries_.at(ticket.job - first_job_);
   entry.results.at(ticket.call) = std::move(result);
-  if (--entry.results_missing > 0) return;
-  if (end_wave(entry)) return start_wave(ticket.job, start);
-  finish(entry);
+  if (--entry.results_missing > 0) return false;
+  if (end_wave(entry)) {
+    start_wave(ticket.job, start);
+  } else {
+    finish(entry);
+  }
+  return entry.is_refused;
 }
 
 void Pipeline::finish(Entry& entry) {
@@ -137,10 +141,8 @@ void Pipeline::finish(Entry& entry) {
   if (find(results, Outcome::kUnknown) != nullptr) {
     in_doubt_ = true;
     refuse_waiting("an earlier write on this connection may yet take effect");
-  } else if (find(results, Outcome::kRefused) != nullptr) {
-    // The waiting jobs are refused too. Otherwise, with the cluster down, each would wait out the
-    // timeout in its turn.
-    refuse_waiting("it waited behind a command that was refused");
+  } else {
+    entry.is_refused = find(results, Outcome::kRefused) != nullptr;
   }
 }
 

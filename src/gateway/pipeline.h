@@ -34,8 +34,9 @@ class Pipeline {
   // `bytes` is the size of the job's command.
   void add(Job job, size_t bytes);
   void start_ready(const StartCall& start);
-  // This may start the job's next wave.
-  void complete(Ticket ticket, Result result, const StartCall& start);
+  // This may start the job's next wave. Returns whether the job has ended in a refusal, and then
+  // follow it with `refuse_waiting`.
+  bool complete(Ticket ticket, Result result, const StartCall& start);
   // Appends the replies whose turn has come. Returns whether any job has left.
   bool take_replies(std::string& output);
   // Answers the jobs that have not started with an error, and never runs them. In that error,
@@ -68,6 +69,7 @@ class Pipeline {
     // The size of the values that earlier waves have found.
     size_t value_bytes = 0;
     bool is_finished = false;
+    bool is_refused = false;
   };
 
   bool may_start(const Entry& entry) const;

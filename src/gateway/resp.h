@@ -24,6 +24,8 @@ class RequestReader {
   // Returns the next command, or nothing until more is fed. A command of more than `max_bytes` on
   // the wire is a fault.
   std::optional<Words> next(size_t max_bytes);
+  // Whether any byte has been fed beyond the commands that have been returned.
+  bool has_more() const { return words_missing_ > 0 || !unread().empty(); }
   // What was wrong with the stream, if anything.
   const std::string& fault() const { return fault_; }
   // Whether the fault is only that a command is beyond the gateway's limits, which Redis's exceed.

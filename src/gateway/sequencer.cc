@@ -5,14 +5,11 @@
 namespace roamtree::gateway {
 namespace {
 
-// Far longer than a write takes without a fault. Otherwise the writes to a hot key would queue.
-constexpr Duration kLateAfter = 1s;
-// The write of a client that has hung up is tried for this long in all. That is enough for a script
-// which sends a command and closes its side, and is shorter than a client's usual read timeout.
-constexpr Duration kTimeForDeparted = 500ms;
-// These take a few MiB.
-constexpr size_t kMostUsedKeys = 100'000;
-constexpr size_t kMostUsedRanges = 1024;
+// Shorter than a client's read timeout, and far longer than a write takes without a fault.
+// Otherwise the writes to a hot key would queue.
+constexpr Duration kLateAfter = 100ms;
+// The library asks about a slow write far more often than the kernel need be asked.
+constexpr Duration kTimeBetweenChecks = 50ms;
 
 Result refusal(std::string message) {
   return {.outcome = Outcome::kRefused, .message = std::move(message)};
@@ -20,36 +17,15 @@ Result refusal(std::string message) {
 
 }  // namespace
 
-void KeyUses::note(const Origin& origin, const Call& call) {
-  if (keys_.size() >= kMostUsedKeys || scans_.size() >= kMostUsedRanges) {
-    *this = {};
-    latest_forgotten_ = origin.number;
-  }
-  if (call.kind == Call::Kind::kScan) {
-    if (std::optional<KeyRange> range = call.range())
-      scans_.emplace_back(std::move(*range), origin);
-    return;
-  }
-  Use& use = keys_[absl::HashOf(call.key)];
-  if (use.connection != origin.connection) use.latest_by_another = use.latest;
-  use.connection = origin.connection;
-  use.latest = origin.number;
+void Sequencer::add(const Caller& caller, Ticket ticket, Call call) {
+  added_.push_back(
+      {.origin = {caller.connection, ticket}, .call = std::move(call), .caller = &caller});
 }
 
-bool KeyUses::by_another_since(uint64_t number, uint64_t connection, const std::string& key) const {
-  if (latest_forgotten_ > number) return true;
-  if (const auto found = keys_.find(absl::HashOf(key)); found != keys_.end()) {
-    const Use& use = found->second;
-    if ((use.connection == connection ? use.latest_by_another : use.latest) > number) return true;
+void Sequencer::release_held() {
+  while (!held_.empty() && next_due() <= clock_.now()) {
+    added_.push_back(std::move(held_.extract(held_.begin()).mapped()));
   }
-  return std::ranges::any_of(scans_, [&](const auto& scan) {
-    const auto& [range, origin] = scan;
-    return origin.number > number && origin.connection != connection && range.contains(key);
-  });
-}
-
-void Sequencer::add(uint64_t connection, Ticket ticket, Call call) {
-  added_.push_back({.origin = {connection, ticket}, .call = std::move(call)});
 }
 
 void Sequencer::start_added() {
@@ -73,32 +49,45 @@ void Sequencer::note_slow_writes(Instant now) {
 
 void Sequencer::judge(Waiting waiting) {
   if (waiting.call.is_write()) {
-    if (may_mislead(waiting)) {
-      return refuse_(waiting.origin, refusal("Not run, because this connection had been closed, "
-                                             "and another may have used the key since."));
+    const Presence& presence = waiting.caller->presence;
+    const Presence::Verdict verdict = presence.judge_write(waiting.since, [&](Instant time) {
+      return uses_.by_another_since(time, waiting.origin.connection, waiting.call.key);
+    });
+    if (verdict == Presence::Verdict::kRefuse) {
+      return refuse_(waiting.origin,
+                     refusal(presence.has_departed()
+                                 ? "Not run, because this connection had been closed, and the key "
+                                   "may have been used since; read the replies before you close."
+                                 : "Not run, because it waited so long that it may have been given "
+                                   "up, and the key may have been used since."));
+    }
+    if (verdict == Presence::Verdict::kHold && !std::exchange(waiting.was_held, true)) {
+      const Instant due = waiting.since + presence.hold_time();
+      held_.emplace(due, std::move(waiting));
+      return;
     }
     add_write(waiting);
   }
-  if (needs_uses()) uses_.note(waiting.origin, waiting.call);
+  uses_.note(waiting.since, waiting.origin.connection, waiting.call);
   start_or_wait(std::move(waiting), std::nullopt);
-}
-
-bool Sequencer::may_mislead(const Waiting& write) const {
-  const auto departed = departed_.find(write.origin.connection);
-  if (departed == departed_.end()) return false;
-  return departed->second.how == Departure::kGone ||
-         uses_.by_another_since(departed->second.after, write.origin.connection, write.call.key);
 }
 
 void Sequencer::add_write(Waiting& waiting) {
   const Origin& origin = waiting.origin;
-  const auto has_departed =
-      std::make_shared<std::atomic<bool>>(departed_.contains(origin.connection));
-  if (*has_departed) late_.emplace(waiting.call.key, origin.number);
+  const Presence& presence = waiting.caller->presence;
+  const auto has_departed = std::make_shared<std::atomic<bool>>(presence.has_departed());
+  if (presence.may_have_left(waiting.since)) late_.emplace(waiting.call.key, origin.number);
   writes_.emplace_hint(writes_.end(), origin.number,
                        Write{origin.connection, waiting.call.key, waiting.since, has_departed, {}});
-  waiting.call.write.should_give_up = [has_departed, &clock = clock_, since = waiting.since] {
-    return *has_departed && clock.now() - since >= kTimeForDeparted;
+  const Instant old_at = waiting.since + kTimeForDeparted;
+  waiting.call.write.should_give_up = [has_departed, has_closed = waiting.caller->has_closed,
+                                       &clock = clock_, old_at, check_at = old_at]() mutable {
+    const Instant now = clock.now();
+    if (now >= check_at) {
+      check_at = now + kTimeBetweenChecks;
+      if (has_closed()) *has_departed = true;
+    }
+    return now >= old_at && *has_departed;
   };
 }
 
@@ -137,27 +126,13 @@ void Sequencer::note_end(const Origin& origin) {
   }
 }
 
-void Sequencer::note_backlog(bool has_backlog) {
-  if (has_backlog == backlog_after_.has_value()) return;
-  backlog_after_ = has_backlog ? std::optional(last_number_) : std::nullopt;
-  if (!needs_uses()) uses_ = {};
-}
-
-void Sequencer::note_departure(uint64_t connection, Departure departure) {
-  const auto [departed, is_new] =
-      departed_.try_emplace(connection, Departed{.after = backlog_after_.value_or(last_number_)});
-  departed->second.how = departure;
-  if (!is_new) return;
+void Sequencer::note_departure(Caller& caller, Departure departure) {
+  if (!caller.presence.note_departure(clock_.now(), departure)) return;
   for (const auto& [number, write] : writes_) {
-    if (write.connection != connection) continue;
+    if (write.connection != caller.connection) continue;
     *write.has_departed = true;
     late_.emplace(write.key, number);
   }
-}
-
-void Sequencer::forget(uint64_t connection) {
-  departed_.erase(connection);
-  if (!needs_uses()) uses_ = {};
 }
 
 }  // namespace roamtree::gateway

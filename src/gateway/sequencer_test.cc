@@ -14,8 +14,18 @@ using enum Call::Kind;
 // Each call has a name, which it carries as its value.
 class SequencerTest : public testing::Test, private Clock {
  protected:
+  // A connection is made when it is first named.
+  Caller& caller(uint64_t connection) {
+    Caller fresh{connection, Presence(time, 1ms), [this] { return kernel_has_seen_close; }};
+    return callers.try_emplace(connection, std::move(fresh)).first->second;
+  }
+  void wait_out_holds() {
+    time = sequencer.next_due();
+    sequencer.release_held();
+    sequencer.start_added();
+  }
   void send(uint64_t connection, Call call) {
-    sequencer.add(connection, {}, std::move(call));
+    sequencer.add(caller(connection), {}, std::move(call));
     sequencer.start_added();
   }
   void end(const std::string& name) { sequencer.note_end(running.extract(name).mapped().origin); }
@@ -34,6 +44,8 @@ class SequencerTest : public testing::Test, private Clock {
     Timeout timeout;
   };
   std::map<std::string, Running> running;
+  std::map<uint64_t, Caller> callers;
+  bool kernel_has_seen_close = false;
   size_t refused = 0;
   Instant time{};
   Sequencer sequencer{10s, *this,
@@ -60,8 +72,8 @@ TEST_F(SequencerTest, WritesToOneKeyRunTogetherUntilOneIsSlow) {
 TEST_F(SequencerTest, CallsWaitForTheWriteOfAClientThatHasLeftWhichIsSoonGivenUp) {
   send(1, {kPut, "seat", "a"});
   // The gateway reads this command before it hears that the other connection had closed.
-  sequencer.add(2, {}, {kPut, "seat", "b"});
-  sequencer.note_departure(1, Departure::kHungUp);
+  sequencer.add(caller(2), {}, {kPut, "seat", "b"});
+  sequencer.note_departure(caller(1), Departure::kHungUp);
   send(3, {.kind = kScan, .value = "c", .scan = {.from = "row"}});
   EXPECT_THAT(names(), ElementsAre("a"));
   EXPECT_FALSE(running.at("a").call.write.should_give_up());
@@ -74,9 +86,10 @@ TEST_F(SequencerTest, CallsWaitForTheWriteOfAClientThatHasLeftWhichIsSoonGivenUp
 }
 
 TEST_F(SequencerTest, AClientThatHasHungUpWritesOnlyKeysThatNobodyElseHasUsedSince) {
-  sequencer.note_departure(3, Departure::kHungUp);
+  sequencer.note_departure(caller(3), Departure::kHungUp);
   send(2, {kGet, "aisle", "before"});
-  sequencer.note_departure(1, Departure::kHungUp);
+  time += 1ms;
+  sequencer.note_departure(caller(1), Departure::kHungUp);
   send(2, {kGet, "seat", "after"});
   send(2, {.kind = kScan, .value = "scan", .scan = {.from = "t"}});
   send(1, {kGet, "seat", "own"});
@@ -88,18 +101,77 @@ TEST_F(SequencerTest, AClientThatHasHungUpWritesOnlyKeysThatNobodyElseHasUsedSin
 }
 
 TEST_F(SequencerTest, AUseThatIsForgottenStillCounts) {
-  sequencer.note_departure(1, Departure::kHungUp);
+  sequencer.note_departure(caller(1), Departure::kHungUp);
   for (int key = 0; key < 150'000; key++) send(2, {kGet, std::to_string(key), "read"});
   send(1, {kPut, "0", "write"});
   EXPECT_EQ(refused, 1);
 }
 
 TEST_F(SequencerTest, AClientThatIsGoneStartsNoWrite) {
-  sequencer.add(1, {}, {kErase, "seat", "a"});
-  sequencer.note_departure(1, Departure::kGone);
+  sequencer.add(caller(1), {}, {kErase, "seat", "a"});
+  sequencer.note_departure(caller(1), Departure::kGone);
   sequencer.start_added();
   EXPECT_THAT(names(), IsEmpty());
   EXPECT_EQ(refused, 1);
+}
+
+TEST_F(SequencerTest, AHangUpIsDatedFromTheLastSignOfLife) {
+  caller(1);
+  time += 100ms;
+  send(2, {kPut, "seat", "sold"});
+  end("sold");
+  time += 100ms;
+  sequencer.note_departure(caller(1), Departure::kHungUp);
+  send(1, {kPut, "seat", "held"});
+  send(1, {kPut, "aisle", "unused"});
+  EXPECT_THAT(names(), ElementsAre("unused"));
+}
+
+// Its client may have used the key through another gateway.
+TEST_F(SequencerTest, AWriteThatMayBeOldIsNotBegunAfterAHangUpEvenBehindAFreshReply) {
+  caller(1);
+  caller(2);
+  time += kTimeForDeparted;
+  caller(2).presence.note_reply(time);
+  for (const uint64_t connection : {1, 2}) {
+    sequencer.note_departure(caller(connection), Departure::kHungUp);
+    send(connection, {kPut, "seat", "held"});
+  }
+  EXPECT_EQ(refused, 2);
+}
+
+TEST_F(SequencerTest, AStalledConnectionWritesOnlyKeysThatNobodyElseHasUsedSince) {
+  caller(1).presence.note_input(time, 100, false);
+  time += 2s;
+  send(2, {kGet, "seat", "read"});
+  end("read");
+  caller(1).presence.note_reply(time);
+  send(1, {kPut, "seat", "held"});
+  send(1, {kPut, "aisle", "unused"});
+  wait_out_holds();
+  EXPECT_THAT(names(), ElementsAre("unused"));
+  EXPECT_EQ(refused, 1);
+}
+
+TEST_F(SequencerTest, AfterASilenceAWriteToAUsedKeyWaitsForACloseThatMayBeJustBehindIt) {
+  caller(1);
+  caller(2);
+  time += 300ms;
+  send(3, {kGet, "seat", "read"});
+  end("read");
+  send(1, {kPut, "seat", "left"});
+  send(2, {kPut, "seat", "stayed"});
+  EXPECT_THAT(names(), IsEmpty());
+  sequencer.note_departure(caller(1), Departure::kHungUp);
+  wait_out_holds();
+  EXPECT_THAT(names(), ElementsAre("stayed"));
+}
+
+TEST_F(SequencerTest, TheLibraryLearnsOfACloseThoughItWakesBeforeTheGateway) {
+  send(1, {kPut, "seat", "held"});
+  time += 5s;
+  kernel_has_seen_close = true;
+  EXPECT_TRUE(running.at("held").call.write.should_give_up());
 }
 
 }  // namespace

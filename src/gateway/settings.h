@@ -2,11 +2,13 @@
 #pragma once
 
 #include <cstddef>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 
 #include "base/clock.h"
+#include "base/prefixes.h"
 #include "gateway/cursors.h"
 
 namespace roamtree::gateway {
@@ -53,6 +55,8 @@ struct Settings {
   std::string http;
   // Whether the gateway's own credentials let it only read. No flag sets this.
   bool has_read_only_credentials = false;
+  // The prefixes to which they are limited, or null. No flag sets this either.
+  std::shared_ptr<const Prefixes> prefixes;
 
   // The default for new connections, each of which may choose for itself. In one run, kReads made
   // a connection's pipelined GETs ten times as fast, and kAll its SETs forty times. Both are off,

@@ -1,8 +1,13 @@
 #include "gateway/stream.h"
 
 #include <fmt/format.h>
+#include <linux/sockios.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <openssl/x509v3.h>
+#include <poll.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -14,6 +19,8 @@ namespace {
 
 // More than a handshake or a record of replies, which is all that waits in a session.
 constexpr size_t kMostUnsentBytes = 4 * net::TlsSession::kRecordBytes;
+// The kernel counts a connection's age in ticks of at most this.
+constexpr Duration kKernelTick = 10ms;
 
 }  // namespace
 
@@ -38,6 +45,18 @@ std::variant<TlsContext, std::string> make_tls_context(const Settings& settings)
   SSL_CTX_set_verify(context.get(), settings.client_certificates ? demand : SSL_VERIFY_NONE,
                      nullptr);
   return context;
+}
+
+Arrival arrival_of(const net::Descriptor& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  // Nothing has been sent, so this counts from the end of TCP's handshake. The client's end came
+  // first: by up to the round trip, and by the seconds for which the handshake had to be repeated.
+  const std::chrono::milliseconds queued(info.tcpi_last_data_sent);
+  const std::chrono::microseconds round_trip(info.tcpi_rtt);
+  const std::chrono::seconds repeated(info.tcpi_total_retrans);
+  return {.age = queued + kKernelTick + round_trip + repeated, .round_trip = round_trip};
 }
 
 Stream::Stream(net::Descriptor socket, SSL_CTX& tls, net::HandshakeWorker& worker, std::string host,
@@ -112,6 +131,7 @@ size_t Stream::transmit(std::string_view bytes) {
   const ssize_t sent = send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   broken_ |= sent < 0 && errno != EAGAIN;
   has_sent_ |= sent > 0;
+  may_have_unsent_ = true;
   return sent > 0 ? sent : 0;
 }
 
@@ -142,6 +162,29 @@ void Stream::end_output() {
     transmit_encrypted();
   }
   shutdown(socket_.get(), SHUT_WR);
+}
+
+void Stream::acknowledge_now() const {
+  const int on = 1;
+  setsockopt(socket_.get(), IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
+}
+
+bool Stream::wait_for_room(Duration silence) {
+  if (!may_have_unsent_) return false;
+  int unsent = 0;
+  may_have_unsent_ = ioctl(socket_.get(), SIOCOUTQNSD, &unsent) == 0 && unsent > 0;
+  if (std::exchange(waits_for_room_, may_have_unsent_) != may_have_unsent_) {
+    const int timeout_ms = waits_for_room_ ? 0 : static_cast<int>(silence / 1ms);
+    setsockopt(socket_.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof timeout_ms);
+  }
+  return waits_for_room_;
+}
+
+std::function<bool()> Stream::close_detector() const {
+  return [socket = socket_.get()] {
+    pollfd interest{.fd = socket, .events = POLLRDHUP};
+    return poll(&interest, 1, 0) > 0;
+  };
 }
 
 std::string Stream::holder() const {

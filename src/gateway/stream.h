@@ -4,6 +4,7 @@
 
 #include <openssl/ssl.h>
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -25,6 +26,14 @@ using TlsContext = std::shared_ptr<SSL_CTX>;
 // is wrong with them.
 std::variant<TlsContext, std::string> make_tls_context(const Settings& settings);
 
+// What the kernel knows of a connection that has just been accepted.
+struct Arrival {
+  // At least the time since the client found itself connected.
+  Duration age{};
+  Duration round_trip{};
+};
+Arrival arrival_of(const net::Descriptor& socket);
+
 class Stream {
  public:
   // In the clear.
@@ -42,6 +51,15 @@ class Stream {
   size_t write(std::string_view bytes);
   // Tells the client that nothing more will be written. Reads then only throw bytes away.
   void end_output();
+  // A sender that has lost packets holds its close back until its bytes are acknowledged, which the
+  // kernel would put off for 40 ms.
+  void acknowledge_now() const;
+  // Returns whether the kernel holds bytes for which the client has no room yet. Meanwhile, keeps
+  // the kernel from ending the connection after `silence`, which would cut a reply short.
+  bool wait_for_room(Duration silence);
+  // Returns a function, for any thread, that tells whether the client has closed. Its answer means
+  // nothing once the stream has been destroyed.
+  std::function<bool()> close_detector() const;
 
   bool may_read() const { return step_ ? step_->is_done() : may_read_; }
   bool has_hung_up() const { return hung_up_; }
@@ -71,6 +89,8 @@ class Stream {
   // The bytes that are in the session's output. They count as taken once that has all been sent.
   size_t encrypted_bytes_ = 0;
   bool has_sent_ = false;
+  bool may_have_unsent_ = false;
+  bool waits_for_room_ = false;
   bool may_read_ = true;
   bool hung_up_ = false;
   bool input_ended_ = false;

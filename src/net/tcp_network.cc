@@ -407,13 +407,14 @@ size_t TcpNetwork::read(LinkId link, Process& process, Instant until) {
   const bool was_established = is_established(slot->link);
   const bool more = slot->share.is_in_handshake() && settings_.tls ? read_handshake(*slot)
                                                                    : slot->link.read(read_buffer_);
-  // Packets may come together with the end of the handshake.
+  // This reads the end of the handshake too, which may come together with packets.
+  std::optional<std::string_view> packet = slot->link.next_packet();
   if (!was_connected && slot->link.is_connected() && settings_.tls) {
     const Principal& holder = *principal_of(link);
     slot->owner += fmt::format(" {} {}", name_of(holder.role), holder.name);
   }
   size_t packets = 0;
-  while (const std::optional<std::string_view> packet = slot->link.next_packet()) {
+  for (; packet; packet = slot->link.next_packet()) {
     slot->known = true;
     packets++;
     process.receive(link, *packet);

@@ -163,7 +163,7 @@ void converse(std::string_view stream, size_t piece_bytes, Settings settings, Ra
     // connection with no reply.
     RT_CHECK(replies <= shared_state.counters.commands);
     const auto may_close = [](std::string_view name) {
-      return name.ends_with("SCAN") || name == "KEYS" || name == "MGET" ||
+      return name.ends_with("SCAN") || name == "KEYS" || name == "MGET" || name == "EXEC" ||
              (is_among(name, kMissingWithSilentErrors) &&
               absl::AsciiStrToUpper(std::string(name)) == name);
     };
@@ -178,6 +178,10 @@ void converse(std::string_view stream, size_t piece_bytes, Settings settings, Ra
     }
     const std::string& name = commands.at(replies).front();
     RT_CHECK(may_close(name));
+    const auto selects_another_database = [](const Words& words) {
+      return is_word(words.front(), "select") && (words.size() < 2 || words[1] != "0");
+    };
+    if (std::ranges::any_of(std::span(commands).first(replies), selects_another_database)) return;
     // The gateway's word is not enough. Such a scan fails only with a call, or behind one.
     const bool is_plain = commands.at(replies) == Words{"SCAN", "0"} && !has_password;
     RT_CHECK(!is_plain || has_failed_a_call);

@@ -1,0 +1,53 @@
+// Which keys the calls of which connections have used, and when. Its memory is bounded, so it
+// forgets the oldest uses, and takes every key for used at the times that it has forgotten.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <deque>
+#include <string>
+
+#include "base/clock.h"
+#include "gateway/job.h"
+
+namespace roamtree::gateway {
+
+class KeyUses {
+ public:
+  void note(Instant now, uint64_t connection, const Call& call);
+  // Whether a call of another connection may have used the key at `time` or later.
+  bool by_another_since(Instant time, uint64_t connection, const std::string& key) const;
+
+ private:
+  struct Use {
+    void note(Instant now, uint64_t user);
+    Instant latest_not_by(uint64_t user) const {
+      return user == connection ? latest_by_another : latest;
+    }
+
+    uint64_t connection = 0;
+    Instant latest = Instant::min();
+    Instant latest_by_another = Instant::min();
+  };
+  struct Generation {
+    // By the key's hash.
+    absl::flat_hash_map<size_t, Use> keys;
+    // Of any key, in this generation or before it.
+    Use any;
+  };
+  struct Scan {
+    KeyRange range;
+    uint64_t connection = 0;
+    Instant at{};
+  };
+
+  Generation newer_;
+  Generation older_;
+  Use forgotten_keys_;
+  // The oldest first.
+  std::deque<Scan> scans_;
+  Use forgotten_scans_;
+};
+
+}  // namespace roamtree::gateway
