@@ -10,4 +10,9 @@ A tester of the client libraries found it. `asyncio.wait_for(anext(watch), 0.2)`
 Making a new generator after an exception was rejected. A handler can run just after `next()` has taken a row, which would then be lost in silence.
 A watch's call that is given up also ends in the engine, and leaves its state for the next, so that cancelled steps do not pile up.
 
-The tests are the last four of `tests/test_giving_up.py`.
+The tests are in `tests/test_giving_up.py`.
+
+## A regression: they could not be closed
+
+A tester of this fix found that `contextlib.closing(index.scan())` and `aclosing(index.watch())` raised `AttributeError`, since only the generators had `close` and `aclose`.
+The iterators have them now. As with a generator, a closed one gives nothing more, and closing one during a step raises. The test is `test_closing_ends_a_scan_or_a_watch`.

@@ -212,3 +212,23 @@ def test_a_refused_step_is_not_the_end():
         for _ in range(3):
             with pytest.raises(roamtree.Refused):
                 next(scan)
+
+
+@pytest.mark.parametrize("steps", [0, 1])
+@pytest.mark.parametrize("method", ["scan", "watch"])
+def test_closing_ends_a_scan_or_a_watch(cluster, key, method, steps):
+    with roamtree.Client(cluster.addresses, timeout=TIMEOUT_S) as index:
+        index.load({key + "a": "", key + "b": ""})
+        with contextlib.closing(getattr(index, method)(prefix=key)) as items:
+            for _ in range(steps):
+                next(items)
+        assert next(items, None) is None
+
+    async def read():
+        async with roamtree.AsyncClient(cluster.addresses, timeout=TIMEOUT_S) as index:
+            async with contextlib.aclosing(getattr(index, method)(prefix=key)) as items:
+                for _ in range(steps):
+                    await anext(items)
+            assert await anext(items, None) is None
+
+    asyncio.run(read())

@@ -37,9 +37,16 @@ class Series(Generic[Item]):
         self._place = self._start
         self._is_waiting = False
 
-    def _next_request(self) -> Request[Item] | None:
+    def _check_is_idle(self) -> None:
         if self._is_waiting:
             raise RuntimeError("Another step of this iterator has yet to end.")
+
+    def _end(self) -> None:
+        self._check_is_idle()
+        self._place = Place(iter(()), None, None)
+
+    def _next_request(self) -> Request[Item] | None:
+        self._check_is_idle()
         if self._place is self._start:
             return self._first()
         items, failure, request = self._place
@@ -54,6 +61,9 @@ class BlockingSeries(Series[Item]):
                  first: Callable[[], Request[Item] | None]) -> None:
         super().__init__(first)
         self._call = call
+
+    def close(self) -> None:
+        self._end()
 
     def __iter__(self) -> Self:
         return self
@@ -78,6 +88,9 @@ class AsyncSeries(Series[Item]):
                  first: Callable[[], Request[Item] | None]) -> None:
         super().__init__(first)
         self._call = call
+
+    async def aclose(self) -> None:
+        self._end()
 
     def __aiter__(self) -> Self:
         return self
