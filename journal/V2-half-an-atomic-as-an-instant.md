@@ -25,3 +25,10 @@ The rule above replaces `is_instant || whole_instants_`.
 
 A watch with neither rows nor whole instants still begins at different moments in its groups, and a later resume with that option cannot bring back what came before those. The manual says so.
 Two cures were weighed. A mark for each plain watch would make its beginning wait for seconds, and for every group of the cluster. Refusing such a token would depend on whether anybody was writing as it began.
+
+## A regression: a polled watch never began
+
+A tester of this fix ran `asyncio.wait_for(anext(watch), 0.05)` in a loop. The beginning now waits for a mark, a cancelled step gives its call up (U1), and the engine keeps a given-up watch only under a token. So each step began afresh.
+In Python a watch's first call now belongs to its iterator, and the next step goes on waiting for it (`_watch_beginning.py`). If nobody does, it ends by itself. Each asyncio call pays one more function call.
+Keeping it in the engine under its range was rejected: another new watch could take it, and get rows from before a confirmed write.
+The tests are the two `test_a_watch_begins_though_each_step_is_*`.

@@ -232,3 +232,34 @@ def test_closing_ends_a_scan_or_a_watch(cluster, key, method, steps):
             assert await anext(items, None) is None
 
     asyncio.run(read())
+
+
+def test_a_watch_begins_though_each_step_is_cancelled_at_once(spread):
+    async def poll():
+        async with roamtree.AsyncClient(spread.addresses, timeout=TIMEOUT_S) as index:
+            watch = index.watch(whole_instants=True)
+            while True:
+                step = asyncio.ensure_future(anext(watch))
+                await asyncio.sleep(0)
+                if not step.cancel():
+                    return step.result()
+                await asyncio.sleep(0.01)
+
+    assert asyncio.run(asyncio.wait_for(poll(), TIMEOUT_S)).is_instant
+
+
+def test_a_watch_begins_though_each_step_is_interrupted(spread):
+    script = f"""if True:
+        import contextlib, signal, roamtree
+        index = roamtree.Client("{spread.addresses}", timeout={TIMEOUT_S})
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        # A cluster's first mark comes quickly, and later ones are paced.
+        for _ in range(3):
+            watch, batch = index.watch(whole_instants=True, wait=0.001), None
+            while batch is None:
+                with contextlib.suppress(KeyboardInterrupt):
+                    signal.setitimer(signal.ITIMER_REAL, 0.005)
+                    batch = next(watch)
+                    signal.setitimer(signal.ITIMER_REAL, 0)
+            assert batch.is_instant"""
+    subprocess.run([sys.executable, "-c", script], env=WITH_PACKAGE, timeout=TIMEOUT_S, check=True)

@@ -19,6 +19,7 @@ from ._results import Entry, Explanation, Refused, Result, Row, entry_of, explan
 from ._scan_call import first_page
 from ._series import AsyncSeries
 from ._step_calls import StepResults, add_call, atomic_call, touch_call
+from ._watch_beginning import AsyncWatchCalls
 from ._watch_call import Watched, first_watch
 from .steps import AtomicStep
 
@@ -85,6 +86,13 @@ class Completions:
 _completions: weakref.WeakValueDictionary[int, Completions] = weakref.WeakValueDictionary()
 # A child's queue has a new descriptor, which a loop that it inherited does not watch.
 os.register_at_fork(after_in_child=_completions.clear)
+
+
+def completions_of(loop: asyncio.AbstractEventLoop) -> Completions:
+    completions = _completions.get(id(loop))
+    if completions is None:
+        completions = _completions[id(loop)] = Completions(loop)
+    return completions
 
 
 class AsyncClient(BaseClient):
@@ -228,7 +236,7 @@ class AsyncClient(BaseClient):
         The first batch comes when the watch is in force, and an empty one after `wait` idle seconds.
         """
         first = partial(first_watch, start, end, prefix, resume, with_rows, whole_instants, wait)
-        return AsyncSeries(self._call, first)
+        return AsyncSeries(AsyncWatchCalls(self._begin, self._call), first)
 
     async def explain_get(self, key: Data, *, timeout: float | None = None) -> Explanation:
         """A lookup that also reports the path that it took."""
@@ -243,11 +251,17 @@ class AsyncClient(BaseClient):
     async def _run(self, call: Call[Answer]) -> Answer:
         return call.finish(await self._call(call.operation, call.arguments))
 
+    def _begin(self, operation: Operation, arguments: Arguments) -> asyncio.Future[Result]:
+        """Begins a call that is never given up."""
+        completions = completions_of(asyncio.get_running_loop())
+        tag = next(completions.tags)
+        operation(self._handle, completions.queue, tag, arguments)
+        future = completions.futures[tag] = completions.loop.create_future()
+        return future
+
     async def _call(self, operation: Operation, arguments: Arguments) -> Result:
         loop = asyncio.get_running_loop()
-        completions = _completions.get(id(loop))
-        if completions is None:
-            completions = _completions[id(loop)] = Completions(loop)
+        completions = completions_of(loop)
         tag = next(completions.tags)
         future = CallFuture(loop=loop)
         future.call = self, completions.queue, tag

@@ -5,19 +5,17 @@ from functools import partial
 
 from . import _native
 from ._arguments import Data, milliseconds
-from ._calls import (Answer, Arguments, BaseClient, Call, Identity, Operation, RequestId,
-                     Rows, Write, finish_load, load_arguments)
+from ._calls import (LONGEST_WAIT_MS, Answer, Arguments, BaseClient, Call, Identity, Operation,
+                     RequestId, Rows, Write, finish_load, load_arguments)
 from ._claim_call import Claim, Span, claim_call
 from ._range_calls import NOT_GIVEN, count_call, delete_range_call, prepare_call, take_call
 from ._results import Entry, Explanation, Result, Row, entry_of, explanation_of, value_of
 from ._scan_call import first_page
 from ._series import BlockingSeries
 from ._step_calls import StepResults, add_call, atomic_call, touch_call
+from ._watch_beginning import BlockingWatchCalls
 from ._watch_call import Watched, first_watch
 from .steps import AtomicStep
-
-# Python runs a signal's handler only between two waits, so this is how long Ctrl-C may take.
-LONGEST_WAIT_MS = 50
 
 
 class Client(BaseClient):
@@ -161,7 +159,7 @@ class Client(BaseClient):
         The first batch comes when the watch is in force, and an empty one after `wait` idle seconds.
         """
         first = partial(first_watch, start, end, prefix, resume, with_rows, whole_instants, wait)
-        return BlockingSeries(self._call, first)
+        return BlockingSeries(BlockingWatchCalls(self._begin, self._call), first)
 
     def explain_get(self, key: Data, *, timeout: float | None = None) -> Explanation:
         """A lookup that also reports the path that it took."""
@@ -169,6 +167,12 @@ class Client(BaseClient):
 
     def _run(self, call: Call[Answer]) -> Answer:
         return call.finish(self._call(call.operation, call.arguments))
+
+    def _begin(self, operation: Operation, arguments: Arguments) -> "_native.Queue":
+        """Begins a call that is never given up."""
+        queue = _native.new_queue()
+        operation(self._handle, queue, 0, arguments)
+        return queue
 
     def _call(self, operation: Operation, arguments: Arguments) -> Result:
         # With a queue for each call, the result of one that was interrupted reaches no other.

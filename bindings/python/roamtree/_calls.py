@@ -27,6 +27,8 @@ REVERSE = 1
 
 # At most 17 MB, if every key and value is as long as it may be.
 PAGE_ROWS = 1000
+# Python runs a signal's handler only between two waits, so this is how long Ctrl-C may take.
+LONGEST_WAIT_MS = 50
 
 
 def new_request_id() -> UUID:

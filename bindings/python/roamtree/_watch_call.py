@@ -57,6 +57,10 @@ def first_watch(start: Data, end: Data, prefix: Data, resume: str | None, with_r
     return Request(_native.watch, arguments, read_watched)
 
 
+def resumes(arguments: Arguments) -> bool:
+    return arguments[2] is not None
+
+
 def read_watched(arguments: Arguments, result: Result) -> Place[Watched]:
     raise_unless_answered(result)
     if result[1] == NO or result[13] is None:
