@@ -23,3 +23,8 @@ Waiting only for the *first* change would have let one busy group hide another's
 
 `WatchClaims`: `EachCallOfANewProcessShowsEveryGroupsChanges`, `ACallThatDoesNotWaitStillLooks` and `NothingIsSaidOfAGroupThatDoesNotAnswer`; and `test_each_call_may_come_from_a_new_client`.
 `test_a_token_resumes_exactly` had demanded the empty first batch, and the older stories had allowed it. They now forbid it.
+
+## A gap: the reads of a call that was given up
+
+A tester of this fix cancelled a step, wrote a key and paused every server. The next step gave an empty batch. Requests were counted from the first call since the last answer, so those of a cancelled or refused call spoke for the next.
+Now each call counts from its own start. A caller whose every call is cut off before a round trip still gets changes, but no empty batch. The test is `test_a_cancelled_steps_reads_do_not_make_a_later_batch_empty`.

@@ -263,3 +263,22 @@ def test_a_watch_begins_though_each_step_is_interrupted(spread):
                     signal.setitimer(signal.ITIMER_REAL, 0)
             assert batch.is_instant"""
     subprocess.run([sys.executable, "-c", script], env=WITH_PACKAGE, timeout=TIMEOUT_S, check=True)
+
+
+def test_a_cancelled_steps_reads_do_not_make_a_later_batch_empty(new_cluster):
+    cluster = new_cluster()
+
+    async def read():
+        async with roamtree.AsyncClient(cluster.addresses, timeout=TIMEOUT_S) as index:
+            watch = index.watch(prefix="seat", wait=1)
+            await anext(watch)
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(anext(watch), 0.6)
+            await index.put("seat", "sold")
+            cluster.pause(0, 1, 2)
+            step = asyncio.ensure_future(anext(watch))
+            await asyncio.wait([step], timeout=2)
+            cluster.resume(0, 1, 2)
+            assert [change.value for change in (await step).changes] == [b"sold"]
+
+    asyncio.run(read())

@@ -129,8 +129,8 @@ std::optional<Watched> Watch::answer_at_mark() {
 }
 
 void Watch::pause(bool is_paused) {
-  is_paused_ = is_paused;
-  if (!is_paused && !std::exchange(has_been_called_, true)) called_after_ = reader_.requests();
+  const bool was_paused = std::exchange(is_paused_, is_paused);
+  if (was_paused && !is_paused) called_after_ = reader_.requests();
   reader_.pause(is_paused && !reads_ahead());
 }
 
@@ -152,7 +152,6 @@ Watched Watch::give(uint64_t last_label, bool is_instant) {
   notes_.is_instant = is_instant;
   has_been_in_force_ = watched.in_force;
   given_at_ = engine_.timers().now();
-  has_been_called_ = false;
 
   std::vector<KeyChange> changes = std::exchange(changes_, {});
   const std::vector<uint64_t> labels = std::exchange(labels_, {});

@@ -80,9 +80,8 @@ class Watch final : private ChangeReader::Listener {
   bool is_paused_ = false;
   bool has_been_in_force_ = false;
   Instant given_at_{};
-  // The reader's count of requests when the first call since then began.
+  // The reader's count of requests when the latest call began.
   uint64_t called_after_ = 0;
-  bool has_been_called_ = true;
   std::unique_ptr<NextMark> next_mark_;
 };
 
