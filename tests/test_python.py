@@ -398,7 +398,7 @@ def test_an_argument_of_the_wrong_shape_raises(index, key):
     assert index.get(key) is None
 
 
-@pytest.mark.parametrize("ttl", [16.1, 600.0004])
+@pytest.mark.parametrize("ttl", [16.1, 600.0004, 100.0005, 100.0015, 100.0025, 100.0625, 100.1875])
 def test_a_repeat_of_the_commands_write_has_the_same_time_to_live(cluster, index, key, ttl):
     once = request_id()
     cluster("insert", key, "ann", "--ttl", ttl, "--request-id", once)

@@ -82,7 +82,8 @@ def milliseconds(seconds: float | None) -> int:
     if not 0 < seconds < math.inf:
         raise BadInput(f"A time of {seconds} seconds is out of range; use a positive one, or None.")
     # To the nearest, as the command rounds, or a repeat of its write would be another write.
-    return max(round(min(seconds * 1000, MOST_INT64)), 1)
+    # Multiplying first would itself round, and could make a tie of what is none.
+    return max(round(min(round(seconds, 3) * 1000, MOST_INT64)), 1)
 
 
 def bytes_of(name: str, given: object) -> bytes:
