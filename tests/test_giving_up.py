@@ -212,3 +212,73 @@ def test_a_refused_step_is_not_the_end():
         for _ in range(3):
             with pytest.raises(roamtree.Refused):
                 next(scan)
+
+
+@pytest.mark.parametrize("steps", [0, 1])
+@pytest.mark.parametrize("method", ["scan", "watch"])
+def test_closing_ends_a_scan_or_a_watch(cluster, key, method, steps):
+    with roamtree.Client(cluster.addresses, timeout=TIMEOUT_S) as index:
+        index.load({key + "a": "", key + "b": ""})
+        with contextlib.closing(getattr(index, method)(prefix=key)) as items:
+            for _ in range(steps):
+                next(items)
+        assert next(items, None) is None
+
+    async def read():
+        async with roamtree.AsyncClient(cluster.addresses, timeout=TIMEOUT_S) as index:
+            async with contextlib.aclosing(getattr(index, method)(prefix=key)) as items:
+                for _ in range(steps):
+                    await anext(items)
+            assert await anext(items, None) is None
+
+    asyncio.run(read())
+
+
+def test_a_watch_begins_though_each_step_is_cancelled_at_once(spread):
+    async def poll():
+        async with roamtree.AsyncClient(spread.addresses, timeout=TIMEOUT_S) as index:
+            watch = index.watch(whole_instants=True)
+            while True:
+                step = asyncio.ensure_future(anext(watch))
+                await asyncio.sleep(0)
+                if not step.cancel():
+                    return step.result()
+                await asyncio.sleep(0.01)
+
+    assert asyncio.run(asyncio.wait_for(poll(), TIMEOUT_S)).is_instant
+
+
+def test_a_watch_begins_though_each_step_is_interrupted(spread):
+    script = f"""if True:
+        import contextlib, signal, roamtree
+        index = roamtree.Client("{spread.addresses}", timeout={TIMEOUT_S})
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        # A cluster's first mark comes quickly, and later ones are paced.
+        for _ in range(3):
+            watch, batch = index.watch(whole_instants=True, wait=0.001), None
+            while batch is None:
+                with contextlib.suppress(KeyboardInterrupt):
+                    signal.setitimer(signal.ITIMER_REAL, 0.005)
+                    batch = next(watch)
+                    signal.setitimer(signal.ITIMER_REAL, 0)
+            assert batch.is_instant"""
+    subprocess.run([sys.executable, "-c", script], env=WITH_PACKAGE, timeout=TIMEOUT_S, check=True)
+
+
+def test_a_cancelled_steps_reads_do_not_make_a_later_batch_empty(new_cluster):
+    cluster = new_cluster()
+
+    async def read():
+        async with roamtree.AsyncClient(cluster.addresses, timeout=TIMEOUT_S) as index:
+            watch = index.watch(prefix="seat", wait=1)
+            await anext(watch)
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(anext(watch), 0.6)
+            await index.put("seat", "sold")
+            cluster.pause(0, 1, 2)
+            step = asyncio.ensure_future(anext(watch))
+            await asyncio.wait([step], timeout=2)
+            cluster.resume(0, 1, 2)
+            assert [change.value for change in (await step).changes] == [b"sold"]
+
+    asyncio.run(read())
