@@ -382,6 +382,112 @@ The bugs known at commit 2d7bd97, and those found since. L is lost data or a wro
 | [brittle-load-stories](brittle-load-stories.md) | Stories about load failed for some seeds | Fixed |
 | [brittle-time-stories](brittle-time-stories.md) | Two stories about time failed for some seeds of the stories' world | Fixed |
 
+## Bugs of 0.7.0
+
+The first letter of an ID names the part. [The README](../README.md#known-issues) lists those that are still open, and [fixes-of-0.8.0](fixes-of-0.8.0.md) has the costs, and the attempts to break the fixes.
+
+| Bug | |
+|---|---|
+| [D1](D1-writes-for-another-database.md) | Writes for database 1 went to the real keys |
+| [D2](D2-a-given-up-write-undoes-a-sale.md) | A write that its client had given up undid a later sale |
+| [D3](D3-a-paused-gateway-undoes-a-sale.md) | A gateway woke from a pause, and undid a sale that was made through another |
+| [D4](D4-predis-loses-its-place.md) | After a transaction, Predis got each reply one late |
+| [D5](D5-a-php-pipeline-after-a-restart.md) | `Roamtree\Redis` misread its first pipeline after a gateway's restart |
+| [D6](D6-php-after-a-long-pipeline.md) | After a very long pipeline, PHP was told "OK" for a taken seat |
+| [D7](D7-half-a-reply-after-a-busy-client.md) | Node-redis got bytes of other replies after its program had been busy |
+| [D9](D9-a-long-pipeline-goes-on.md) | A long pipeline went on after a refusal |
+| [D10](D10-a-del-is-run-in-part.md) | A `DEL` beyond the gateway's prefixes was run in part |
+| [D13](D13-a-gateway-serves-the-files-cluster.md) | A gateway served its file's cluster, and not its flag's |
+| [F1](F1-a-sound-replica.md) | Rows were lost though `healthy`, `safe_to_stop` and `verify` passed after each disk |
+| [F2](F2-the-last-copy-was-deleted.md) | A server deleted the last copy of a group |
+| [F3](F3-a-salvage-replays-before-it-mends.md) | A salvage replays before it mends |
+| [F4](F4-a-rescue-gives-up-sound-leaves.md) | A rescue gives up sound leaves of files that were cut short |
+| [F5](F5-a-rescue-keeps-an-old-leaf.md) | A rescue keeps an old leaf |
+| [F6](F6-a-rescue-ignores-orphans.md) | A rescue gives up rows that lie in its servers' orphans |
+| [F7](F7-backup-orphans-leaves-out-rows.md) | `backup-orphans` leaves out rows |
+| [F8](F8-a-rescue-does-not-name-its-losses.md) | A rescue does not name what it loses |
+| [F11](F11-a-failed-read-is-no-damage.md) | Two seconds of read errors stopped every group until a rescue |
+| [F12](F12-safe-to-stop-and-ready-without-evidence.md) | Groups stopped, though the server was safe to stop, or the one before it was ready |
+| [F13](F13-the-scrub-was-late-or-stopped.md) | The scrub was late on a slow disk, and stopped at a store that it could not open |
+| [F15](F15-a-backup-of-orphans-claims-every-key.md) | A backup of orphans claims every key |
+| [F16](F16-writes-into-a-deleted-log.md) | Writes were confirmed into log files that had been deleted |
+| [F17](F17-a-repeated-rescue-gives-no-warning.md) | An interrupted rescue and its repeat give no warning |
+| [F18](F18-old-stores-cost-the-log.md) | A start with old node stores threw away the log |
+| [J1](J1-a-lost-address-draws-in-a-new-cluster.md) | A new cluster on a lost machine's address merged into the old one |
+| [J2](J2-an-address-is-no-identity.md) | Whichever cluster answered first was taken |
+| [J3](J3-silence-was-taken-for-no-cluster.md) | `status` advised `init` in an outage, and that founded a second cluster |
+| [J5](J5-empty-disks-founded-the-tree-again.md) | Empty disks founded the tree again, after a crash in `init` |
+| [R1](R1-a-feeder-undid-a-takeover.md) | A feeder erased the sales made after a takeover |
+| [R2](R2-a-standby-took-a-sale.md) | A standby confirmed a sale, and lost it |
+| [R3](R3-a-feeder-ignored-its-range.md) | A feeder ignored its wider range |
+| [R4](R4-an-empty-bound.md) | An empty bound made a restore erase other events |
+| [R5](R5-a-restore-woke-up.md) | A restore that was given up undid later sales |
+| [R6](R6-the-wrong-instant.md) | A restore took the wrong instant |
+| [R7](R7-deleted-keys-came-back.md) | A repeated restore brought deleted keys back |
+| [R8](R8-part-of-a-standby.md) | Restoring one event ended the whole standby |
+| [R9](R9-a-retry-after-a-ranged-restore.md) | A retry ran twice after a range was restored |
+| [R10](R10-a-planned-switch.md) | A planned switch lost its last writes |
+| [R11](R11-two-instants-of-one-number.md) | A takeover stopped at another instant of that number |
+| [R12](R12-pruning-by-one-clock.md) | Wrong clocks made the follower delete fresh instants |
+| [R13](R13-a-stalled-backup.md) | A backup that stalled replaced a newer one |
+| [R14](R14-a-doubtful-time.md) | --at restored the latest instant |
+| [R15](R15-a-standby-could-not-take-over.md) | A standby could not take over |
+| [R16](R16-a-follower-stopped-merging.md) | A follower stopped merging, and filled its disk |
+| [R17](R17-the-refill-after-a-rescue.md) | The refill that rescue prints did not work |
+| [R18](R18-a-repeat-was-refused.md) | A restore that exited with 4 could not be run again |
+| [R19](R19-a-bar-beyond-its-range.md) | A restore barred request IDs outside its range |
+| [R20](R20-a-dead-feeder-showed-no-lag.md) | A dead feeder showed no lag |
+| [R21](R21-a-flag-taken-for-a-bound.md) | A flag was taken for a bound, and a restore rolled back every event |
+| [R22](R22-a-backup-of-a-restore.md) | A backup of a standby, or of an unfinished restore, was torn |
+| [R23](R23-instants-without-their-files.md) | A follower printed instants that could not be restored |
+| [R24](R24-pruning-under-a-restore.md) | A follower removed the instant that was being restored |
+| [R25](R25-a-backup-through-a-link.md) | A first backup through a link replaced the link |
+| [R26](R26-a-discarded-sale-was-confirmed.md) | A retry was told done for a sale that going back had discarded |
+| [R27](R27-a-retry-on-a-rescued-standby.md) | A retry ran twice on a standby that was rescued |
+| [T1](T1-an-ended-hold-is-confirmed.md) | A hold that had ended was made permanent while others moved in |
+| [T2](T2-one-clock-that-skips-ends-holds.md) | One monotonic clock that skipped ahead ended holds early |
+| [T3](T3-a-slow-wall-clock-lengthens-holds.md) | One slow wall clock lengthened holds at every move |
+| [T5](T5-moving-holds-end-late-after-an-outage.md) | Moving holds ended late after an outage that clocks vouched for |
+| [T6](T6-a-wrong-ttl-from-another-group.md) | An `atomic` told a wrong `ttl` for another group's hold |
+| [T10](T10-an-atomic-confirms-an-ended-hold.md) | An `atomic` confirmed a hold that had ended while it waited |
+| [T11](T11-moving-holds-are-sold-in-a-relabelling.md) | Held seats were sold again if they moved as the time was relabelled |
+| [T12](T12-two-wrong-clocks-of-five-end-holds.md) | Two wrong clocks of five ended holds early |
+| [U1](U1-every-way-of-giving-up.md) | A write whose caller had stopped waiting undid a later sale |
+| [U2](U2-a-repeat-revives-a-cancelled-attempt.md) | A repeat revived a cancelled claim or take |
+| [U3](U3-a-move-forgets-a-cancellation.md) | A move forgot that a claim or a take was cancelled |
+| [U4](U4-an-empty-bound-removes-rows.md) | An empty bound made a range delete erase all later keys |
+| [U5](U5-an-iterator-ends-in-silence.md) | After an interrupted step, a Python scan or watch ended as if it were whole |
+| [U6](U6-pins-starve-a-write.md) | With no fault, others' pins starved a claim, a load and a wide atomic |
+| [U7](U7-a-claim-without-its-steps.md) | `claim --with` an empty file sold without its guards |
+| [U8](U8-short-timeouts-refuse-patient-calls.md) | Calls with short timeouts got patient ones refused |
+| [U9](U9-a-claim-within-its-limits.md) | A claim within its stated limits was bad input |
+| [U10](U10-python-rounds-a-time-up.md) | Python's repeat of the command's write was called another write |
+| [U11](U11-asyncio-without-descriptors.md) | Without descriptors, asyncio raised `OSError` |
+| [U13](U13-a-cloned-write-gets-two-answers.md) | A write in flight when its machine is cloned can be told both no and done |
+| [U15](U15-a-forbidden-cancellation.md) | A forbidden write in an outage blocked its client's own keys |
+| [V1](V1-a-slow-watcher-sees-nothing.md) | A watcher that calls every 6 s was never shown a change |
+| [V2](V2-half-an-atomic-as-an-instant.md) | Half of an `atomic` was called an instant |
+| [V3](V3-first-rows-are-no-scan.md) | First rows were not read as a scan is |
+| [V4](V4-a-rollback-goes-unnoticed.md) | A standby followed a cluster that had gone back |
+| [V5](V5-numbers-of-marks-come-again.md) | After a start from old disks, the numbers of marks came again |
+| [V6](V6-a-dump-leaves-out-live-holds.md) | A dump of one instant left out live holds |
+| [V7](V7-a-new-server-stops-backups.md) | A faulty new server stopped every backup |
+| [V8](V8-fresh-tokens-end.md) | A move of holds, or writes that nobody watched, ended fresh tokens |
+| [V9](V9-the-longest-timeout-overflows.md) | The longest timeout overflowed |
+| [V10](V10-a-watcher-never-sees-the-last-writes.md) | A watcher with a short timeout was refused for ever |
+| [Y1](Y1-the-readmes-limit.md) | The README's first program locked out a buyer who held nothing |
+| [Y2](Y2-the-tutorials-limit.md) | The tutorial's box office sold past its limit, and one seat under two spellings |
+| [Y3](Y3-no-page-when-all-is-down.md) | No alert paged when every server was down, and none fired for a dead standby |
+| [Y4](Y4-units-stay-stopped.md) | A server that booted with a wrong clock, and a gateway whose address came late, stayed stopped |
+| [Y5](Y5-files-that-were-never-synced.md) | A power cut undid the files of `certs` and `up` |
+| [Y6](Y6-certs-at-once.md) | `certs` commands that ran at once made credentials of different authorities |
+| [Z1](Z1-a-token-tells-of-others-values.md) | An edited token confirmed guesses at other teams' values |
+| [Z2](Z2-a-prefix-in-brackets.md) | `certs --write '[a,b]'` granted the prefixes `a` and `b` |
+| [Z3](Z3-a-forged-fingerprint.md) | A forged fingerprint got another's recorded result |
+| [Z4](Z4-boundaries-are-others-keys.md) | A holder of prefixes saw boundaries that are others' keys |
+| [Z7](Z7-a-server-ignores-its-credentials.md) | `roamtree --credentials DIR serve` served without TLS |
+| [Z8](Z8-the-log-of-refusals-names-nobody.md) | Some refusals were logged with no role or name |
+
 ## Words
 
 | | |

@@ -1,4 +1,4 @@
-"""Marks a test that shows a bug which is not fixed yet. docs/known-issues.md lists them.
+"""Marks a test that shows a bug which is not fixed yet. README.md lists them.
 
 Such a test sets up the bug with ordinary assertions, which must hold, and then states the broken
 promise with `promise`. So only that failure is expected.

@@ -1,0 +1,1 @@
+# The fixes of 0.8.0
