@@ -16,6 +16,7 @@ A store that was not read at its opening is read at once, at full speed, and its
 No call's path has changed, but for a few comparisons in each append that a follower takes.
 
 **An attempt that failed.** At first `verify` exited 3 as soon as one survey showed a server down. In seed 4 of `five-wrong-clocks` that server had only missed a question. It is now awaited for a sixth of the timeout.
+It also exited 0 if a server died after its groups had been audited, as a tester of the fix showed. Such groups now count as partly audited.
 
 **Tests.** `SoundReplicas.DamageToEachDiskInTurn…` for each of the four signs, `SoundReplicas.OneThatHasNotReadItsStore…`, `test_verify_has_every_replica_read_its_disk`.
 `Damage.*` again demand that the start itself finds the damage, with no help from a read. `StalledMember.IsNotOneThatReceivesALongCopy…` and `test_a_rescue_of_a_lost_majority` expected 0 from a partial `verify`; they now expect its findings.

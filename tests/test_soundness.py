@@ -6,6 +6,22 @@ from harness import PATIENTLY, REFUSED, wait_until
 from test_salvage import ROWS, checkpointed_fleet, rot, rows_of, store_holding
 
 
+def fail_reads_past_the_cache(server, but_for=""):
+    faults = [store.with_suffix(".lmdb.bad-past-the-cache")
+              for store in server.disk.glob("nodes/*.lmdb") if store.name != but_for]
+    server.pause()
+    for fault in faults:
+        fault.touch()
+    server.resume()
+
+
+def end_failures(server):
+    server.pause()
+    for fault in list(server.disk.glob("nodes/*.bad-*")):
+        fault.unlink()
+    server.resume()
+
+
 def test_verify_has_every_replica_read_its_disk(new_fleet):
     fleet = checkpointed_fleet(new_fleet, {"--scrub-pause": 3600})
     for server in fleet.servers[:2]:
@@ -26,17 +42,26 @@ def test_verify_has_every_replica_read_its_disk(new_fleet):
     assert rows_of(fleet) == ROWS
 
 
+def test_the_only_store_that_cannot_be_read_is_rebuilt(new_fleet):
+    fleet = new_fleet(3, {"--scrub-pause": 1})
+    server = fleet.servers[0]
+    (server.disk / "nodes/12.lmdb.bad-past-the-cache").touch()
+    wait_until(lambda: re.search("Cannot read|is damaged", server.log()))
+    assert "12.lmdb is damaged" in server.log()
+    end_failures(server)
+    fleet.await_health()
+
+
 def test_a_store_that_cannot_be_read_does_not_stop_the_scrub_of_others(new_fleet):
     fleet = new_fleet(3, {"--scrub-pause": 1})
     server = fleet.servers[0]
-    unreadable = server.disk / "nodes/12.lmdb.bad-past-the-cache"
-    unreadable.touch()
+    fail_reads_past_the_cache(server, but_for="11.lmdb")
     wait_until(lambda: re.search("Cannot read|is damaged", server.log()))
     assert "is damaged" not in server.log()
     with (server.disk / "nodes/11.lmdb").open("r+b") as store:
         store.write(bytes(8192))
     wait_until(lambda: "11.lmdb is damaged" in server.log())
-    unreadable.unlink()
+    end_failures(server)
     fleet.await_health()
 
 
@@ -55,10 +80,8 @@ def test_no_write_is_confirmed_into_a_log_that_was_deleted(new_fleet):
 def test_reads_that_fail_for_a_while_cost_no_replica(new_fleet):
     fleet = new_fleet(3, {"--scrub-pause": 1})
     fleet("put", "seat", "alice", *PATIENTLY)
-    faults = [store.with_suffix(".lmdb.bad-past-the-cache")
-              for server in fleet.servers for store in server.disk.glob("nodes/*.lmdb")]
-    for fault in faults:
-        fault.touch()
+    for server in fleet.servers:
+        fail_reads_past_the_cache(server)
     wait_until(lambda: all(re.search("Cannot read|is damaged", server.log()) for server in fleet.servers))
     assert "is healthy" not in fleet("status", "--timeout", 2, expect=None).stdout
     fleet("verify", "--timeout", 2, expect=REFUSED)
@@ -67,14 +90,15 @@ def test_reads_that_fail_for_a_while_cost_no_replica(new_fleet):
 
     restarted = fleet.servers[0]
     restarted.kill()
-    faults.append(restarted.disk / "nodes/1.lmdb.bad-all")
-    faults[-1].touch()
+    (restarted.disk / "nodes/1.lmdb.bad-all").touch()
     restarted.start()
     assert restarted.await_exit() == 5
     assert "is damaged" not in restarted.log()
 
-    for fault in faults:
+    for fault in list(restarted.disk.glob("nodes/*.bad-*")):
         fault.unlink()
     restarted.start()
+    for server in fleet.servers[1:]:
+        end_failures(server)
     fleet.await_health()
     assert fleet("get", "seat", *PATIENTLY).stdout == "alice\n"

@@ -98,6 +98,9 @@ void VerifyTask::surveyed(const ClusterStatus& status) {
       }
     }
     if (up.size() < group.members.size()) lacking_.insert(group.id);
+    if (up.size() < group.members.size() && audited_.contains(group.id)) {
+      partly_audited_.insert(group.id);
+    }
     const bool has_healed = !lacking_.contains(group.id) && partly_audited_.erase(group.id) != 0;
     if (stores_.forget_unless_among(group.id, up) || has_healed) audited_.erase(group.id);
   }

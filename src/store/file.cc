@@ -214,7 +214,9 @@ Result<std::vector<uint32_t>> numbered_files(const Path& directory, std::string_
   return numbers;
 }
 
-Status check_that_disk_reads(const Path& path) {
+namespace {
+
+Status read_samples_of(const Path& path) {
   const auto [opened, file] = File::open(path, O_RDONLY | O_DIRECT);
   if (!opened.ok()) return opened.may_pass ? opened : Status{};
   constexpr uint64_t kSamples = 16;
@@ -232,6 +234,20 @@ Status check_that_disk_reads(const Path& path) {
     if (++failures > offsets.size() / 2) return cannot("read", path, errno);
   }
   return {};
+}
+
+}  // namespace
+
+Status check_that_disk_reads(const Path& path) {
+  Status own = read_samples_of(path);
+  if (own.ok()) return own;
+  // One bad patch may cover a small file.
+  const std::string suffix = path.extension();
+  const auto [listed, numbers] = numbered_files(path.parent_path(), suffix);
+  const size_t readable = std::ranges::count_if(numbers, [&](uint32_t number) {
+    return read_samples_of(path.parent_path() / fmt::format("{}{}", number, suffix)).ok();
+  });
+  return 2 * readable > numbers.size() ? Status{} : own;
 }
 
 }  // namespace roamtree::store

@@ -100,6 +100,14 @@ TEST(SoundReplicas, VerifyDoesNotSucceedWhileAServerIsDown) {
   EXPECT_THAT(site.cluster.verify(), HasSubstr("lack a sound replica"));
 }
 
+TEST(SoundReplicas, NorIfOneDiesWhileVerifyWaitsForAnothersDisk) {
+  Site site;
+  site.servers[0].set_disk_behaviour({.scrubs_hang = true});
+  site.cluster.world().scheduler.after(3s, [&] { site.servers[1].kill(); });
+  site.cluster.world().scheduler.after(10s, [&] { site.servers[0].set_disk_behaviour({}); });
+  EXPECT_THAT(site.cluster.verify(), HasSubstr("lack a sound replica"));
+}
+
 // A server has been down for so long that it was replaced in the group that holds the keys. That
 // group is then cut in pieces, while group 0 carries on.
 class FormerReplica : public testing::Test {
