@@ -45,3 +45,9 @@ So to the cluster that run is the same as one in which the first client still wa
 ## Tests
 
 `tests/test_giving_up.py` withholds each attempt in a proxy, and delivers it after the sale. All its cases fail on 0.7.0. `EngineTest` has the labels, `should_give_up` and the calls that are not yet launched.
+
+## A gap: a killed program that had forked
+
+A tester of this fix killed a program whose worker lived on, and its write undid a later sale. The child still held the inherited sockets, so no reset was sent.
+A child of `fork()` now closes its copies at once (`net/socket.cc`). That costs an `fstat` for each connection, and another in each child.
+The test is `test_a_server_begins_no_write_of_a_client_that_was_killed`, with `forks`.

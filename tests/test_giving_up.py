@@ -110,7 +110,8 @@ def test_a_command_that_runs_out_of_time(fleet):
     assert_the_sale_lasts(fleet)
 
 
-def test_a_server_begins_no_write_of_a_client_that_was_killed(new_cluster):
+@pytest.mark.parametrize("forks", [False, True])
+def test_a_server_begins_no_write_of_a_client_that_was_killed(new_cluster, forks):
     cluster = new_cluster()
     script = f"""if True:
         import os, threading, roamtree
@@ -118,6 +119,10 @@ def test_a_server_begins_no_write_of_a_client_that_was_killed(new_cluster):
         for _ in range(10):
             index.put("seat", "free")
         input("ready\\n")
+        if {forks} and os.fork() == 0:
+            print("forked", flush=True)
+            os.read(0, 1)
+            os._exit(0)
         sent = index.counters().bytes_sent
         threading.Thread(target=index.put, args=("seat", "x" * 8000)).start()
         while index.counters().bytes_sent < sent + 8000:
@@ -127,10 +132,12 @@ def test_a_server_begins_no_write_of_a_client_that_was_killed(new_cluster):
                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as program:
         assert program.stdout.readline() == "ready\n"
         cluster.pause(0, 1, 2)
-        program.communicate("\n", timeout=TIMEOUT_S)
-    cluster.resume(0, 1, 2)
-    time.sleep(SETTLING_S)
-    assert cluster("get", "seat", *PATIENTLY).stdout == "free\n"
+        print(file=program.stdin, flush=True)
+        program.wait(TIMEOUT_S)
+        assert program.stdout.readline() == ("forked\n" if forks else "")
+        cluster.resume(0, 1, 2)
+        time.sleep(SETTLING_S)
+        assert cluster("get", "seat", *PATIENTLY).stdout == "free\n"
 
 
 def test_a_forbidden_write_that_ends_as_unknown_holds_up_nothing(new_cluster):
@@ -253,7 +260,7 @@ def test_a_watch_begins_though_each_step_is_interrupted(spread):
         import contextlib, signal, roamtree
         index = roamtree.Client("{spread.addresses}", timeout={TIMEOUT_S})
         signal.signal(signal.SIGALRM, signal.default_int_handler)
-        # A cluster's first mark comes quickly, and later ones are paced.
+        # One beginning may by chance fit into one step.
         for _ in range(3):
             watch, batch = index.watch(whole_instants=True, wait=0.001), None
             while batch is None:

@@ -4,11 +4,15 @@
 #include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <pthread.h>
 #include <sys/ioctl.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <map>
+#include <mutex>
 #include <system_error>
 
 namespace roamtree::net {
@@ -50,6 +54,45 @@ std::string why_not_listening(int error) {
     default:
       return std::generic_category().message(error) + "; choose another address";
   }
+}
+
+// A connection is reset only when its last descriptor closes, so a child of fork() closes its
+// copies of these sockets. An entry outlives its socket, so the inode says if it is still the same.
+struct ResetSocket {
+  pid_t owner = 0;
+  std::pair<dev_t, ino_t> inode;
+};
+// Only a Busy thread takes this, so it is free at a fork (fork_gate.h).
+constinit std::mutex reset_sockets_mutex;
+// By descriptor. It is never freed, since threads may connect while the process exits.
+constinit std::map<int, ResetSocket>* reset_sockets = nullptr;
+
+std::optional<std::pair<dev_t, ino_t>> inode_of(int descriptor) {
+  struct stat status = {};
+  if (fstat(descriptor, &status) != 0) return std::nullopt;
+  return std::pair(status.st_dev, status.st_ino);
+}
+
+void close_in_children(const Descriptor& socket) {
+  const auto inode = inode_of(socket.get());
+  if (!inode) return;
+  const std::scoped_lock lock(reset_sockets_mutex);
+  if (reset_sockets == nullptr) reset_sockets = new std::map<int, ResetSocket>;
+  (*reset_sockets)[socket.get()] = {getpid(), *inode};
+}
+
+void close_inherited_sockets() {
+  const std::unique_lock lock(reset_sockets_mutex, std::try_to_lock);
+  if (!lock || reset_sockets == nullptr) return;
+  // An older handler may have used a client already, and so made sockets of the child's own.
+  const pid_t self = getpid();
+  for (const auto& [descriptor, socket] : *reset_sockets) {
+    if (socket.owner != self && inode_of(descriptor) == socket.inode) ::close(descriptor);
+  }
+}
+
+[[gnu::constructor]] void close_sockets_at_forks() {
+  pthread_atfork(nullptr, nullptr, close_inherited_sockets);
 }
 
 }  // namespace
@@ -120,6 +163,7 @@ Descriptor accept_from(const Descriptor& listener, Endpoint& from, Duration sile
 void reset_at_close(const Descriptor& socket) {
   const linger not_at_all{.l_onoff = 1, .l_linger = 0};
   setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &not_at_all, sizeof not_at_all);
+  close_in_children(socket);
 }
 
 std::optional<size_t> send_some(int socket, std::string_view bytes) {
