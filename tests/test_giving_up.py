@@ -243,7 +243,8 @@ def test_closing_ends_a_scan_or_a_watch(cluster, key, method, steps):
 
 def test_a_watch_begins_though_each_step_is_cancelled_at_once(spread):
     async def poll():
-        async with roamtree.AsyncClient(spread.addresses, timeout=TIMEOUT_S) as index:
+        async with roamtree.AsyncClient(spread.addresses, credentials=spread.credentials,
+                                        timeout=TIMEOUT_S) as index:
             watch = index.watch(whole_instants=True)
             while True:
                 step = asyncio.ensure_future(anext(watch))
@@ -258,7 +259,8 @@ def test_a_watch_begins_though_each_step_is_cancelled_at_once(spread):
 def test_a_watch_begins_though_each_step_is_interrupted(spread):
     script = f"""if True:
         import contextlib, signal, roamtree
-        index = roamtree.Client("{spread.addresses}", timeout={TIMEOUT_S})
+        index = roamtree.Client("{spread.addresses}", credentials="{spread.credentials or ''}",
+                                timeout={TIMEOUT_S})
         signal.signal(signal.SIGALRM, signal.default_int_handler)
         # One beginning may by chance fit into one step.
         for _ in range(3):
