@@ -17,3 +17,7 @@ The new home offered the slice before its members had been anchored, and stated 
 ## Test
 
 `MovedHold.GainsNothingFromAnOutageThatClocksVouchFor` failed before the fix. The tester's script passes.
+
+## A first attempt that failed
+
+Each answer at first allowed one try at packing the slice. With a small cache its nodes had left memory again by the next answer, and 21 of 4,096 seeds of the simulator ended with a move that never finished. An answer now holds until the offer is sent.

@@ -279,13 +279,14 @@ void Mover::seal(GroupId target, Move& move) {
   }
 }
 
-// Asks the members for their clocks. Returns true once for each answer that gives the group a time.
+// Asks the members for their clocks. Returns true once their answer gives the group a time. That
+// holds until the offer is sent, since a slice may take many turns to load.
 bool Mover::knows_the_time(Move& move) {
   if (!move.clocks_asked) move.clocks_asked = leadership_.take_read_ticket();
   if (leadership_.confirmed_reads() < *move.clocks_asked) return false;
-  move.clocks_asked.reset();
   leadership_.reread_clocks();
-  return leadership_.clocks().attested_ms() != 0;
+  if (leadership_.clocks().attested_ms() == 0) move.clocks_asked.reset();
+  return move.clocks_asked.has_value();
 }
 
 void Mover::offer(GroupId target, Move& move, Instant now) {
@@ -306,6 +307,7 @@ void Mover::offer(GroupId target, Move& move, Instant now) {
   pb::MoveMessage& message = ask(target, move, now);
   *message.mutable_offer() = std::move(packed->slice);
   *message.mutable_present() = present_time_of(leadership_);
+  move.clocks_asked.reset();
   move.ask_at += kTimePerFurtherByte * static_cast<int64_t>(bytes - kUsualOfferBytes);
 }
 
