@@ -37,6 +37,12 @@ bool Candidate::takes_over_before(PeerId rival, LogPosition rivals_last) const {
          std::pair(state_.log.last(), state_.self) > std::pair(rivals_last, rival);
 }
 
+bool Candidate::stands_before(PeerId rival, LogPosition rivals_last) const {
+  return rounds_ == 1 && pre_vote_ && !vote_ &&
+         std::ranges::count(pre_vote_->granted, rival) == 0 &&
+         std::pair(state_.log.last(), state_.self) > std::pair(rivals_last, rival);
+}
+
 void Candidate::receive(PeerId from, const pb::RaftMessage::VoteReply& reply) {
   if (!reply.granted() || !state_.log.membership().is_voter(from)) return;
   for (std::optional<Ballot>* ballot : {&pre_vote_, &vote_}) {
@@ -62,6 +68,7 @@ void Candidate::saw_rival(PeerId rival, LogPosition rivals_last) {
 void Candidate::poll() {
   if (state_.now >= give_up_at_) {
     pre_vote_ = open_ballot();
+    rounds_++;
     leader_silence_ = {};
     ask_at_ = state_.now;
     give_up_at_ = state_.now + state_.draw_election_timeout();

@@ -36,6 +36,9 @@ class Candidate {
   // Two followers miss a stalled leader at the same moment, and would split the vote if each
   // granted the other's pre-vote.
   bool takes_over_before(PeerId rival, LogPosition rivals_last) const;
+  // Whether to withhold a pre-vote from a rival that ranks lower. If each granted the other's, they
+  // would split the vote. That holds only in the first round, since this one may be unable to win.
+  bool stands_before(PeerId rival, LogPosition rivals_last) const;
   bool has_won() const { return vote_ && has_quorum(*vote_); }
 
  private:
@@ -53,6 +56,7 @@ class Candidate {
   State& state_;
   std::optional<Ballot> pre_vote_;
   std::optional<Ballot> vote_;
+  uint64_t rounds_ = 0;
   bool lease_given_up_ = false;
   // Not zero during the pre-vote of a takeover.
   Duration leader_silence_{};

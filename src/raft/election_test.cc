@@ -91,6 +91,26 @@ TEST(FailOver, SplitsItsVoteOnlyOnceThoughTheTwoAreSlowAndInStep) {
   }
 }
 
+TEST(FailOver, TwoThatAskForPreVotesAtOnceSeldomSplitTheVote) {
+  int splits = 0;
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    Group group(seed);
+    ASSERT_TRUE(group.found({A, B, C}));
+    group.run_for(100ms);
+    const Term term = group.raft(A).term();
+    group[A].crash();
+    group.separate(B, C);
+    const auto stands = [&](PeerId id) { return group.raft(id).role() == Role::kCandidate; };
+    ASSERT_TRUE(group.run_until([&] { return stands(B) && stands(C); }));
+    group.weather = {.min_delay = 40ms, .max_delay = 40ms};
+    group.heal();
+    ASSERT_TRUE(group.await_leader());
+    if (group.raft(group.leader()).term() != next(term)) splits++;
+  }
+  // A candidate withholds its pre-vote only in its first round, which may end meanwhile.
+  EXPECT_LE(splits, 5);
+}
+
 TEST_F(Election, AHealthyLeaderOnARoughNetworkNeverLosesItsLease) {
   group.weather = kRoughNetwork;
   EXPECT_FALSE(group.run_until([&] { return group.leader() != A; }, 120s));

@@ -258,6 +258,8 @@ void Raft::on_pre_vote(PeerId from, const pb::RaftMessage::VoteRequest& request,
     }
     if (candidate != nullptr) become_follower();
     std::get<Follower>(role_).stand_still();
+  } else if (const auto* candidate = std::get_if<Candidate>(&role_)) {
+    if (candidate->stands_before(from, from_proto(request.last()))) return;
   }
   send_vote(from, request.nonce(), true);
 }
