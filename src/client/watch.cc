@@ -130,7 +130,8 @@ std::optional<Watched> Watch::answer_at_mark() {
 
 void Watch::pause(bool is_paused) {
   const bool was_paused = std::exchange(is_paused_, is_paused);
-  if (was_paused && !is_paused) called_after_ = reader_.requests();
+  // A watch may take several calls to begin, and keeps what each of them has read.
+  if (was_paused && !is_paused && has_been_in_force_) called_after_ = reader_.requests();
   reader_.pause(is_paused && !reads_ahead());
 }
 
