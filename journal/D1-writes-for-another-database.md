@@ -17,3 +17,7 @@ The gateway refused the command, and forgot what the client had asked for.
 ## Test
 
 `test_a_client_of_database_1_changes_no_key` fails on 0.7.0. `ConversationTest.AfterARefusedSelect…` has the rules. Two older tests used keys after a refused `SELECT`, and now send `SELECT 0` first. The tester's script passes.
+
+## The attempt to break it
+
+After `SELECT 1`, a refused `MGET` closed the connection, in case it was phpredis's. redis-cli then connected again, into database 0, and deleted a key. Such a connection now gets the error instead.

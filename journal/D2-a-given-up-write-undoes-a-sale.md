@@ -23,3 +23,9 @@ At first the cut still undid all 20 sales. The kernel sent the data again withou
 ## Cost
 
 One insertion in a hash table for each call, and up to about 24 MiB. A write after 0.2 s of silence takes 5 ms and four round trips longer. Some writes are refused after a stall or a late half-close.
+
+## The attempt to break it
+
+A tester of the gateway cut the network for 2 s in the middle of a pipeline. It ran on, and overwrote 24 of 30 later sales: a reply that was only queued counted as a sign of life.
+A connection that has been busy for 0.2 s now asks the kernel every 20 ms whether it is sending again, and is then stalled from the client's last acknowledgement (`SequencerTest.SoDoesOneWhoseRepliesAreBeingLost`).
+The same tester found that a long pipeline is refused after a pause of the gateway, even with no rival. That is a cost, and is in the manual.

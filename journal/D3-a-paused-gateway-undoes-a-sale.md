@@ -1,6 +1,6 @@
 # D3: a gateway woke from a pause, and undid a sale that was made through another
 
-**Status: fixed.** A gateway begins no old write of a client that has left.
+**Status: partly fixed.** A gateway begins no old write of a client that has left.
 
 ## How it showed
 
@@ -22,3 +22,5 @@ It counts from the connection's last reply, or from when the kernel accepted it 
 
 Let a write reach one gateway while its close is held up on the way. Until the close comes, that gateway's input is the same as for a client which still waits, and then the write must run.
 Nothing links that connection to one at another gateway. So it can take effect after the client's later command there, as can an attempt that has already left.
+
+A second tester showed a case that is not of that kind, and is still open: a pause of 0.35 s, with a client's timeout of 0.2 s. The close is then taken for that of a script which has only finished sending.

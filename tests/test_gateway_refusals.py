@@ -92,6 +92,7 @@ def test_a_client_keeps_its_place_after_each_refusal(gateway, key, client):
 def test_a_client_of_database_1_changes_no_key(gateway, key):
     assert gateway.wire()("SET", key, "sold") == "OK"
     assert "database 0" in gateway.tool("redis-cli", "-n", 1, "DEL", key).stdout
+    gateway.tool("redis-cli", stdin=f"SELECT 1\nMGET {key}\nDEL {key}\n")
     program = """new (require('ioredis5'))({port: +process.argv[1], db: 1}).on('error', () => {})
         .set(process.argv[2], 'free').catch(error => console.log(error.message)).then(() => process.exit(0))"""
     assert "database 0" in output_of("node", "-e", program, gateway.port, key)

@@ -77,7 +77,8 @@ bool might_be_phpredis(std::string_view name, const Context& context) {
 bool might_mislead_phpredis(std::string_view name, const Context& context) {
   constexpr auto kNames =
       std::to_array<std::string_view>({"MGET", "KEYS", "SCAN", "HSCAN", "SSCAN", "ZSCAN"});
-  if (!might_be_phpredis(name, context)) return false;
+  // A client that lost its connection might come back to database 0.
+  if (!might_be_phpredis(name, context) || context.wants_other_database) return false;
   if (context.transaction) return name == "EXEC" && !context.transaction->has_had_error;
   return std::ranges::count(kNames, name) > 0 ||
          (find_command(name) == nullptr && is_among(name, kMissingWithSilentErrors));

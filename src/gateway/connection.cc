@@ -65,6 +65,9 @@ bool Connection::converse(std::span<char> buffer, Instant now) {
   if (bytes > 0 && caller_.presence.was_silent(now)) stream_->acknowledge_now();
   const bool has_unread = stream_->may_read();
   caller_.presence.note_input(now, bytes, has_unread);
+  if (caller_.presence.is_due_for_a_look(now)) {
+    if (const auto time = stream_->time_cut_off()) caller_.presence.note_cut(now, now - *time);
+  }
   conversation_.note_unread_input(has_unread);
   const size_t output_before = conversation_.output().size();
   const bool has_commands_left = conversation_.advance(kCommandsPerTurn);

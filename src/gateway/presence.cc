@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kStall = 1s;
 // TCP sends nothing again sooner, so a command that comes after a shorter silence was never lost.
 constexpr Duration kLeastRetransmission = 200ms;
+constexpr Duration kTimeBetweenLooks = 20ms;
 // A write is held for this many round trips, and some time for a proxy to pass a close on.
 constexpr int kRoundTripsToHold = 4;
 constexpr Duration kLeastHold = 5ms;
@@ -48,6 +49,17 @@ void Presence::note_reply(Instant now) {
   if (confirmed_ >= unconfirmed_) unconfirmed_ = now;
   replied_at_ = now;
   pause_counts_until_ = Instant::min();
+}
+
+bool Presence::is_due_for_a_look(Instant now) {
+  if (now < look_at_ || now - kLeastRetransmission < busy_since_) return false;
+  look_at_ = now + kTimeBetweenLooks;
+  return true;
+}
+
+void Presence::note_cut(Instant now, Instant last_heard_at) {
+  stall_began_ = std::min(stalled_since(now), last_heard_at);
+  stall_counts_until_ = now + kStall;
 }
 
 void Presence::note_idle() {

@@ -15,7 +15,8 @@
 //     does it begin one whose key another connection has used since it was last known to be open.
 //  2. A connection is *stalled* once its commands have had no reply for a second, and until they
 //     have all been answered or replies have flowed for another. Its client has likely timed out.
-//     It begins no write whose key another connection has used since the stall began.
+//     It begins no write whose key another connection has used since the stall began. A
+//     connection whose replies are being lost is stalled too, since a reset would be lost as well.
 //  3. A connection is *backlogged* while so much input is unread that a close could not get
 //     through. If it has become so during a pause of the gateway, it begins no write.
 //  4. Where a close or a reset may be just behind a write, the write is *held* for a few round
@@ -46,6 +47,9 @@ class Presence {
   // Call it after each chance to read, even if that gave no bytes.
   void note_input(Instant now, size_t bytes, bool has_unread);
   void note_reply(Instant now);
+  // Whether to ask the kernel now if replies are being lost. If they are, call `note_cut`.
+  bool is_due_for_a_look(Instant now);
+  void note_cut(Instant now, Instant last_heard_at);
   // Every command that has arrived has been answered.
   void note_idle();
   // The gateway has just woken from a pause.
@@ -85,6 +89,7 @@ class Presence {
   Instant stall_began_ = kNever;
   Instant stall_counts_until_ = Instant::min();
   Instant pause_counts_until_ = Instant::min();
+  Instant look_at_ = Instant::min();
 
   std::optional<Departure> departure_;
   Instant departed_after_ = kNever;

@@ -102,7 +102,7 @@ TEST_F(SequencerTest, AClientThatHasHungUpWritesOnlyKeysThatNobodyElseHasUsedSin
 
 TEST_F(SequencerTest, AUseThatIsForgottenStillCounts) {
   sequencer.note_departure(caller(1), Departure::kHungUp);
-  for (int key = 0; key < 150'000; key++) send(2, {kGet, std::to_string(key), "read"});
+  for (int key = 0; key < 600'000; key++) send(2, {kGet, std::to_string(key), "read"});
   send(1, {kPut, "0", "write"});
   EXPECT_EQ(refused, 1);
 }
@@ -151,6 +151,21 @@ TEST_F(SequencerTest, AStalledConnectionWritesOnlyKeysThatNobodyElseHasUsedSince
   wait_out_holds();
   EXPECT_THAT(names(), ElementsAre("unused"));
   EXPECT_EQ(refused, 1);
+}
+
+TEST_F(SequencerTest, SoDoesOneWhoseRepliesAreBeingLost) {
+  Presence& presence = caller(1).presence;
+  const Instant cut_at = time;
+  presence.note_input(time, 100, false);
+  for (; time < cut_at + 2s; time += 1ms) {
+    presence.note_reply(time);
+    if (presence.is_due_for_a_look(time)) presence.note_cut(time, cut_at);
+  }
+  send(2, {kGet, "seat", "read"});
+  end("read");
+  send(1, {kPut, "seat", "held"});
+  send(1, {kPut, "aisle", "unused"});
+  EXPECT_THAT(names(), ElementsAre("unused"));
 }
 
 TEST_F(SequencerTest, AfterASilenceAWriteToAUsedKeyWaitsForACloseThatMayBeJustBehindIt) {

@@ -22,6 +22,13 @@ constexpr size_t kMostUnsentBytes = 4 * net::TlsSession::kRecordBytes;
 // The kernel counts a connection's age in ticks of at most this.
 constexpr Duration kKernelTick = 10ms;
 
+tcp_info info_of(const net::Descriptor& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 }  // namespace
 
 std::variant<TlsContext, std::string> make_tls_context(const Settings& settings) {
@@ -48,9 +55,7 @@ std::variant<TlsContext, std::string> make_tls_context(const Settings& settings)
 }
 
 Arrival arrival_of(const net::Descriptor& socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  const tcp_info info = info_of(socket);
   // Nothing has been sent, so this counts from the end of TCP's handshake. The client's end came
   // first: by up to the round trip, and by the seconds for which the handshake had to be repeated.
   const std::chrono::milliseconds queued(info.tcpi_last_data_sent);
@@ -167,6 +172,13 @@ void Stream::end_output() {
 void Stream::acknowledge_now() const {
   const int on = 1;
   setsockopt(socket_.get(), IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
+}
+
+std::optional<Duration> Stream::time_cut_off() const {
+  const tcp_info info = info_of(socket_);
+  // One probe of a full window may merely be on its way.
+  if (info.tcpi_retransmits == 0 && info.tcpi_probes <= 1) return std::nullopt;
+  return std::chrono::milliseconds(info.tcpi_last_ack_recv);
 }
 
 bool Stream::wait_for_room(Duration silence) {

@@ -54,6 +54,8 @@ class Stream {
   // A sender that has lost packets holds its close back until its bytes are acknowledged, which the
   // kernel would put off for 40 ms.
   void acknowledge_now() const;
+  // How long the client has acknowledged nothing, if the kernel has had to send again meanwhile.
+  std::optional<Duration> time_cut_off() const;
   // Returns whether the kernel holds bytes for which the client has no room yet. Meanwhile, keeps
   // the kernel from ending the connection after `silence`, which would cut a reply short.
   bool wait_for_room(Duration silence);

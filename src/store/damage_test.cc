@@ -86,7 +86,12 @@ class Damage : public testing::TestWithParam<bool> {
     const Result<Checkpoint> opened = open_as(bytes);
     if (!opened.ok()) return is_damage(opened.status);
     EXPECT_EQ(opened.value, last);
-    if (!store->was_read_whole_at_open() && notices_in_scrubbing()) return true;
+    if (!store->was_read_whole_at_open() && notices_in_scrubbing()) {
+      // The replica serves until the scrub gets that far, and no read may give wrong bytes.
+      EXPECT_TRUE(open_as(bytes).ok());
+      notices_in_reading();
+      return true;
+    }
     EXPECT_FALSE(notices_in_use());
     EXPECT_TRUE(rig.open(store).ok());
     return false;

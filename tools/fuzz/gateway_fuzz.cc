@@ -178,10 +178,8 @@ void converse(std::string_view stream, size_t piece_bytes, Settings settings, Ra
     }
     const std::string& name = commands.at(replies).front();
     RT_CHECK(may_close(name));
-    const auto selects_another_database = [](const Words& words) {
-      return is_word(words.front(), "select") && (words.size() < 2 || words[1] != "0");
-    };
-    if (std::ranges::any_of(std::span(commands).first(replies), selects_another_database)) return;
+    const auto is_multi = [](const Words& words) { return is_word(words.front(), "multi"); };
+    RT_CHECK(name != "EXEC" || std::ranges::any_of(std::span(commands).first(replies), is_multi));
     // The gateway's word is not enough. Such a scan fails only with a call, or behind one.
     const bool is_plain = commands.at(replies) == Words{"SCAN", "0"} && !has_password;
     RT_CHECK(!is_plain || has_failed_a_call);
