@@ -20,3 +20,22 @@ It has the same settings and hears the same packets as the first server of a new
 **Tests.** `test_a_new_cluster_on_a_lost_machines_address_stays_apart`, `ClusterChoiceTest.AnOfferIsTakenOnlyIfItListsEveryAddress`, and `ControlPlaneTest.AServerStaysInItsClusterWhoeverHasItsJoinAddresses`.
 That one and `test_a_directory_that_belongs_to_another_cluster` demanded the exit. They now demand that the server serves its own cluster, and still that the other is untouched.
 In `EverythingRestartsWithOneDiskEmptyOrDamaged` the emptied server now has a whole `--join`; the one with a damaged identity still names only itself.
+
+## The fix let `init` found a second cluster
+
+**Found by** a tester of recovery. Every `join` named only the first server, whose disk was replaced, and two more servers were added. The first stayed out, `status` advised `init`, that founded a second cluster, and a seat was sold twice.
+
+**Cause.** The server declined its cluster's offer, and told only its log. To a founding poll and to clients it looked like a new machine.
+
+**Fix.** A server that a cluster calls as its member founds no other. It counts the caller among those that it has heard from, so every poll that includes it asks the caller too, and is refused. A drained server is no member. A call is remembered for 20 s.
+It also answers clients with a directory of no cluster and no version that lists only itself, which older programs ignore. Commands and clients then say what to add to `--join`, and do not advise `init`.
+The refusal used to advise emptying the directory of the server that it named, which would now be a sound member.
+
+**Not done: refilling it, as 0.7.0 did.** The first server of a spare cluster on a lost address, with a `join` of itself alone, would merge into the old cluster again.
+
+**Cost.** A new cluster cannot be founded on a lost machine's address while the old one lists it.
+
+**Still open.** An `init` that ends before the first call has come, or while the cluster is down or cut off, founds a second cluster if no `join` names a server of the first.
+
+**Tests.** `test_a_first_server_with_a_new_disk_founds_no_second_cluster`. `test_a_new_cluster_on_a_lost_machines_address_stays_apart` demanded that `init` succeed on the called server.
+It now demands the refusal, that none of the spare servers has joined, and as before that the two clusters stay apart, once the spare has another address.

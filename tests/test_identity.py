@@ -3,7 +3,7 @@
 import json
 import shutil
 
-from harness import PATIENTLY, REFUSED, assert_one_sentence, roamtree, wait_until
+from harness import BAD_INPUT, PATIENTLY, REFUSED, assert_one_sentence, roamtree, wait_until
 
 
 def addresses_of(*servers):
@@ -28,6 +28,40 @@ def replace_disk(server):
     shutil.rmtree(server.disk)
 
 
+def start_with_join(servers, join):
+    for server in servers:
+        server.flags["--join"] = join
+        server.start()
+
+
+def assert_init_is_refused(servers, called):
+    refused = roamtree("init", *PATIENTLY, cluster=addresses_of(*servers), expect=BAD_INPUT)
+    assert_one_sentence(refused, "already belongs to a cluster", "--join")
+    assert "empty directory" not in refused.stderr
+    for command in (["status"], ["insert", "seat", "bob"]):
+        refused = roamtree(*command, "--timeout", 3, cluster=called.address, expect=REFUSED)
+        assert_one_sentence(refused, f"calls {called.address} as its member", "--join")
+        assert "roamtree init" not in refused.stderr
+
+
+def test_a_first_server_with_a_new_disk_founds_no_second_cluster(new_fleet):
+    fleet = new_fleet(3)
+    first, second, _ = fleet.servers
+    fleet("put", "seat", "alice", *PATIENTLY)
+    replace_disk(first)
+    added = [fleet.add(), fleet.add()]
+    start_with_join([first, *added], first.address)
+    wait_until(lambda: "has had a server at" in first.log())
+
+    for asked in (first, added[0]):
+        assert_init_is_refused([asked], called=first)
+
+    first.kill()
+    start_with_join([first], second.address)
+    fleet.await_health()
+    assert roamtree("get", "seat", *PATIENTLY, cluster=first.address).stdout == "alice\n"
+
+
 def test_a_new_cluster_on_a_lost_machines_address_stays_apart(new_fleet):
     fleet = new_fleet(4)
     main = list(fleet.servers)
@@ -35,10 +69,15 @@ def test_a_new_cluster_on_a_lost_machines_address_stays_apart(new_fleet):
     reused = main[3]
     replace_disk(reused)
     spare = [reused, fleet.add(), fleet.add()]
-    reused.flags["--join"] = addresses_of(*spare)
-    reused.start()
+    start_with_join(spare, addresses_of(*spare))
     wait_until(lambda: "Joined cluster" in reused.log() or "has had a server at" in reused.log())
 
+    assert_init_is_refused(spare, called=reused)
+    assert all("Joined cluster" not in server.log() for server in spare)
+
+    for server in spare:
+        replace_disk(server)
+    spare[0] = fleet.add()
     found_another_cluster(spare)
     roamtree("insert", "seat", "drill", *PATIENTLY, cluster=addresses_of(*spare))
     for _ in range(10):

@@ -48,6 +48,13 @@ std::string taken_by_a_cluster(const std::string& address) {
       address);
 }
 
+std::string found_in_a_cluster(const std::string& address) {
+  return fmt::format(
+      "{} already belongs to a cluster, and these servers name it or it calls one of them as a "
+      "member; add it to their --join, or give a new cluster only addresses that no other lists.",
+      address);
+}
+
 }  // namespace
 
 Founding::Founding(const ControlSettings& settings, const Clock& clock, Random& random,
@@ -183,7 +190,7 @@ pb::Verdict Founding::evaluate() const {
     // about to join.
     const bool sure = clock_.now() - poll_->taken_at >= settings_.join_timeout;
     return verdict(sure ? pb::Verdict::REFUSED : pb::Verdict::PENDING,
-                   taken_by_a_cluster(poll_->taken));
+                   found_in_a_cluster(poll_->taken));
   }
   const Duration age = clock_.now() - poll_->began;
   const bool is_early = age < settings_.join_timeout;

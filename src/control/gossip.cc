@@ -43,6 +43,14 @@ routing::ChoiceTimeouts timeouts_of(const ControlSettings& settings) {
           .least_without_majority = settings.join_timeout};
 }
 
+// A drained server stays listed for a while, but is no longer a member.
+bool is_drained(const pb::Directory& directory, PeerId server) {
+  const pb::Directory::Server* listed = balance::find_server(directory, server);
+  const auto names_it = [&](const auto& group) { return balance::names(group, server); };
+  return listed != nullptr && listed->draining() &&
+         std::ranges::none_of(directory.groups(), names_it);
+}
+
 }  // namespace
 
 Gossip::Gossip(const ControlSettings& settings, const Clock& clock, Random& random,
@@ -89,6 +97,10 @@ void Gossip::receive(PeerId from, const pb::DirectoryQuery& query) {
   answer.set_time_ms(to_unix_ms(transport_.groups_time()));
   if (directory_.get().version() > query.known_version()) {
     *answer.mutable_directory() = directory_.get();
+  } else if (!directory_.known() && heard_.contains(settings_.address)) {
+    // A cluster calls this server. ClusterChoice::note_directory reads that from a directory that
+    // has no cluster and no version, which nobody can adopt.
+    *answer.mutable_directory()->add_servers() = settings_.self();
   }
 }
 
@@ -98,8 +110,19 @@ void Gossip::receive(PeerId from, const pb::DirectoryAnswer& answer) {
   if (offered.version() <= directory_.get().version() || !balance::is_well_formed(offered)) {
     return;
   }
-  if (directory_.known() || (is_meant_for(offered) && recover_lineage(from, offered.cluster()))) {
-    adopt(offered);
+  if (directory_.known()) return adopt(offered);
+  if (is_meant_for(offered)) {
+    if (recover_lineage(from, offered.cluster())) adopt(offered);
+    return;
+  }
+  // A server that a cluster calls as its member must not found another. A founding poll asks all
+  // who were heard, so it finds the caller's cluster and is refused. This server's own address
+  // among them stands for the call itself.
+  const pb::Directory::Server* caller = balance::find_server(offered, from);
+  if (caller != nullptr && balance::find_server(offered, transport_.self()) != nullptr &&
+      !is_drained(offered, transport_.self())) {
+    note_heard(caller->address());
+    note_heard(settings_.address);
   }
 }
 
@@ -202,12 +225,7 @@ bool Gossip::has_lineage_changed() const {
 // A new disk is a new server, and would be taken for the drained one that had its address. The
 // planner forgets that one after a silence.
 bool Gossip::must_wait_to_join(const pb::Directory& directory) {
-  const pb::Directory::Server* listed = balance::find_server(directory, transport_.self());
-  const auto names_it = [&](const auto& group) { return balance::names(group, transport_.self()); };
-  if (identity_.is_claimed() || listed == nullptr || !listed->draining() ||
-      std::ranges::any_of(directory.groups(), names_it)) {
-    return false;
-  }
+  if (identity_.is_claimed() || !is_drained(directory, transport_.self())) return false;
   if (!std::exchange(has_logged_wait_, true)) {
     spdlog::info(
         "A server at this address has just been drained. This new one joins once the cluster has "

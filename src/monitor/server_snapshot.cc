@@ -73,7 +73,7 @@ ServerSnapshot ServerSnapshot::of(server::Server& server, PeerId self) {
 }
 
 std::vector<std::string> ServerSnapshot::obstacles() const {
-  if (!is_listed) return {"It is in no cluster: see --join and `roamtree init`."};
+  if (!is_listed) return {"It is in no cluster: see --join and `roamtree status`."};
   std::vector<std::string> found;
   if (stopping) found.emplace_back("It is stopping.");
   if (draining) found.emplace_back("It is being drained.");

@@ -10,6 +10,8 @@ namespace {
 
 // With the server's own, that makes as many addresses as a cluster needs.
 constexpr size_t kFewestListedInOffer = 2;
+// The entry of `listed_` for a server that is in no cluster, but that one calls as its member.
+constexpr uint64_t kCalled = 0;
 
 std::string in_words(std::span<const std::string> addresses) {
   constexpr size_t kMostNamed = 8;
@@ -33,6 +35,11 @@ void ClusterChoice::note_answer(const std::string& address, uint64_t cluster) {
 }
 
 void ClusterChoice::note_directory(const pb::Directory& directory) {
+  // Such a server answers with a directory of no cluster that lists only itself.
+  if (directory.cluster() == 0) {
+    if (!directory.servers().empty()) listed_[kCalled] = {directory.servers(0).address()};
+    return;
+  }
   std::set<std::string> listed;
   for (const pb::Directory::Server& server : directory.servers()) {
     if (findings_.contains(server.address())) listed.insert(server.address());
@@ -110,6 +117,12 @@ std::string ClusterChoice::obstacle() const {
         "The addresses lead to two clusters, {} and {}; give only those of the cluster that is "
         "meant.",
         describe(*clusters.begin()), describe(*clusters.rbegin()));
+  }
+  if (listed_.contains(kCalled) && !has_candidate()) {
+    return fmt::format(
+        "A cluster calls {} as its member, but that server has not joined it; add a running server "
+        "of that cluster to its --join and to these addresses, or move it to another address.",
+        *listed_.at(kCalled).begin());
   }
   std::vector<std::string> silent;
   for (const auto& [address, finding] : findings_) {
