@@ -137,6 +137,30 @@ def test_a_repeat_brings_back_no_deleted_key_though_its_keys_have_moved(halted, 
     assert cluster("dump", *PATIENTLY).stdout == lines(MANY[1:])
 
 
+def test_a_refill_of_some_keys_is_no_repeat_and_a_dry_run_knows_which_is(halted, tmp_path):
+    cluster, job = halted
+    job.kill()
+    cluster("delete", "00000", *PATIENTLY)
+    two_keys = "restore", tmp_path / "backup", "--to", "00002", *PATIENTLY
+    assert "add 1 rows" in cluster(*two_keys, "--only-absent", "--dry-run").stdout
+    repeat = cluster(*two_keys, "--dry-run").stdout
+    cluster(*two_keys, "--only-absent")
+    cluster("get", "00000", *PATIENTLY)
+    assert "add 0 rows" in repeat
+
+
+def test_a_retry_does_not_confirm_a_sale_that_replace_undid(new_cluster, tmp_path):
+    cluster = new_cluster()
+    cluster("backup", tmp_path / "backup", "--to", "t", *PATIENTLY)
+    undone, kept = (("insert", key, "ann", "--request-id", request_id(), *PATIENTLY) for key in ("seat", "ticket"))
+    cluster(*undone)
+    cluster(*kept)
+    cluster("restore", tmp_path / "backup", "--replace", *PATIENTLY)
+    cluster("insert", "seat", "bob", "--request-id", request_id(), *PATIENTLY)
+    cluster(*undone, expect=UNKNOWN)
+    cluster(*kept)
+
+
 @pytest.mark.parametrize("level", [(), ("--feature-level", 6)])
 def test_only_a_repeat_takes_the_instant_of_an_interrupted_restore(new_cluster, tmp_path, level):
     main, spare = new_cluster(), new_cluster(3, *level)
@@ -173,8 +197,8 @@ def test_a_restored_range_bars_exactly_the_writes_that_name_its_keys(new_cluster
     main("backup", tmp_path / "backup", "--from", "event7/", "--to", "event70", *PATIENTLY)
     for cluster in main, spread, whole:
         cluster("restore", tmp_path / "backup", "--replace", *PATIENTLY)
-        # The first cluster has the write's retry record.
-        cluster("atomic", "-", *same_id, stdin=steps, **({} if cluster is main else {"expect": UNKNOWN}))
+        # The first cluster has the write's retry record, but cannot tell whether the restore undid the write.
+        cluster("atomic", "-", *same_id, stdin=steps, expect=UNKNOWN)
         assert cluster("get", "event7/sold", *PATIENTLY).stdout == "1\n"
         cluster("insert", "event8/seat", "sold", *same_id)
         cluster("atomic", "-", "--request-id", request_id(), *PATIENTLY, stdin=steps)

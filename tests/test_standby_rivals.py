@@ -9,7 +9,7 @@ from harness import (BAD_INPUT, DONE, NO, PATIENTLY, REFUSED, ROAMTREE, TIMEOUT_
                      pause_when, request_id, roamtree, wait_until)
 from instants import following
 from last_release import LAST, needs_last_release
-from test_restore import restoring
+from test_restore import MANY, halt, restoring
 
 ROWS = 200_000
 LAST_KEY = f"{ROWS - 1:06}"
@@ -258,6 +258,35 @@ def upgrade(fleet):
         server.start()
         fleet.await_health()
     fleet.await_status(lambda status: status["feature_level"] > 6)
+
+
+@needs_last_release
+def test_a_restore_that_was_interrupted_before_an_upgrade_is_still_unfinished(new_fleet, new_cluster, tmp_path):
+    main, spare, file = new_cluster(), new_fleet(program=LAST), tmp_path / "backup"
+    main("load", "-", *PATIENTLY, stdin=lines(MANY))
+    main("backup", file, *PATIENTLY)
+    with restoring(spare, file) as job:
+        halt(job, spare)
+    upgrade(spare)
+    assert_one_sentence(spare("backup", file, *PATIENTLY, expect=BAD_INPUT), "unfinished")
+    spare("restore", file, *PATIENTLY)
+    assert spare("dump", *PATIENTLY).stdout == lines(MANY)
+    spare("restore", file, *PATIENTLY, expect=BAD_INPUT)
+    spare("backup", file, *PATIENTLY)
+
+
+@needs_last_release
+def test_no_feeder_undoes_a_restore_by_the_last_releases_command(new_cluster, tmp_path):
+    main, spare = new_cluster(), new_cluster()
+    main("put", "seat", "free", *PATIENTLY)
+    with following("backup", tmp_path, main) as follower:
+        follower.catch_up()
+    spare("restore", tmp_path, *PATIENTLY, program=LAST)
+    spare("put", "seat", "sold", *PATIENTLY)
+    with restoring(spare, tmp_path, "--follow", "--replace") as feeder:
+        assert feeder.stdout.readline() == ""
+        assert feeder.wait(TIMEOUT_S) == BAD_INPUT
+    assert spare("get", "seat", *PATIENTLY).stdout == "sold\n"
 
 
 @needs_last_release

@@ -96,7 +96,13 @@ Judgement judge_repeat(const pb::RestoreRecord& record, const RestoreWish& wish,
       uncovered = difference_of(uncovered, {keys_of(job)});
     }
   }
-  if (uncovered.empty() && is_repeat_of(first, wish)) {
+  // A refill of some of a job's keys asks also for the rows that the job has stored before.
+  const auto is_cut = [&](const Job& job) {
+    return overlap(job, wish.job) && !difference_of({keys_of(job)}, {keys_of(wish.job)}).empty();
+  };
+  const bool is_refill =
+      wish.mode == Mode::kOnlyAbsent && find_in(record.jobs(), is_cut) != nullptr;
+  if (uncovered.empty() && !is_refill && is_repeat_of(first, wish)) {
     return {first.phase() == Job::ENDING ? Verdict::kEnd : Verdict::kResume, &first};
   }
   // Whoever names a time, or gives a plain scan, asks for those rows beside whatever is there.
@@ -211,6 +217,13 @@ const Job* job_of(const pb::RestoreRecord& record, uint64_t fence) {
 
 const Job* exclusive_job_in(const pb::RestoreRecord& record) {
   return find_in(record.jobs(), [](const Job& job) { return job.is_exclusive(); });
+}
+
+KeyRanges keys_left_to(const pb::Restore& listed, const pb::RestoreRecord& record) {
+  KeyRanges keys = {{listed.low(), listed.high()}};
+  for (const Job& job : record.jobs()) keys = difference_of(keys, {keys_of(job)});
+  for (const Job& job : record.ended()) keys = difference_of(keys, {keys_of(job)});
+  return keys;
 }
 
 pb::RestoreRecord with_job(pb::RestoreRecord record, uint64_t fence, const Job& job) {

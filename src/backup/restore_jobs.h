@@ -27,7 +27,7 @@
 //    lost the record too, so it stops every process that had started.
 //
 // Below the level kRestoreJobs, group 0 records only a standby, with no phase, and only a standby's
-// processes have fences.
+// processes have fences. The groups list the other restores, and a repeat makes a job of one.
 #pragma once
 
 #include <cstdint>
@@ -107,6 +107,8 @@ inline KeyRange keys_of(const pb::RestoreJob& job) { return {job.low(), job.high
 const pb::RestoreJob* job_of(const pb::RestoreRecord& record, uint64_t fence);
 // The standby, or the job that is replacing it. Null if there is neither.
 const pb::RestoreJob* exclusive_job_in(const pb::RestoreRecord& record);
+// The keys of a restore that the groups list (group/unfinished_restores.h), less those of any job.
+KeyRanges keys_left_to(const pb::Restore& listed, const pb::RestoreRecord& record);
 // These two change the job that has this fence, if any.
 pb::RestoreRecord with_job(pb::RestoreRecord record, uint64_t fence, const pb::RestoreJob& job);
 pb::RestoreRecord with_job_ended(pb::RestoreRecord record, uint64_t fence);

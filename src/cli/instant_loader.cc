@@ -93,7 +93,8 @@ std::string load_instant(JobOwner& owner, CheckedBackup& backup, const KeyRanges
   return said;
 }
 
-void print_dry_run(Client& client, const pb::RestoreJob& job, CheckedBackup& backup) {
+void print_dry_run(Client& client, const pb::RestoreJob& job, CheckedBackup& backup,
+                   const KeyRanges& done) {
   const WallTime now = net::SystemClock().wall();
   uint64_t added = 0;
   uint64_t overwritten = 0;
@@ -106,7 +107,7 @@ void print_dry_run(Client& client, const pb::RestoreJob& job, CheckedBackup& bac
     if (saved == nullptr || has_ended) {
       if (job.replaces() && present != nullptr) erased++;
     } else if (present == nullptr) {
-      added++;
+      (contains_key(done, saved->key) ? unchanged : added)++;
     } else if (!job.replaces() || is_same(*present, *saved)) {
       unchanged++;
     } else {

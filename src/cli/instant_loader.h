@@ -11,7 +11,8 @@ namespace roamtree::cli {
 
 // The owner must have raised its fence. Keys in `done` are left alone. Returns what to print.
 std::string load_instant(JobOwner& owner, CheckedBackup& backup, const KeyRanges& done);
-void print_dry_run(Client& client, const pb::RestoreJob& job, CheckedBackup& backup);
+void print_dry_run(Client& client, const pb::RestoreJob& job, CheckedBackup& backup,
+                   const KeyRanges& done);
 // Throws a Failure at the first key of the range that holds something else than the backup's row.
 void require_only_saved_rows(Client& client, const KeyRange& range, CheckedBackup& backup);
 Failure holds_key(std::string_view key);

@@ -165,6 +165,10 @@ void JobOwner::use_fence(uint64_t fence) {
 Result JobOwner::bar(pb::DateSet dates, bool releases) {
   if (level_ >= kCarefulLoads) {
     *dates.mutable_restore() = backup::bar_of(job_, releases);
+    // An exclusive job is raised at every instant, so the groups tell when it discards writes.
+    if (level_ >= kRestoreJobs && job_.replaces() && !job_.is_exclusive() && !releases) {
+      dates.set_bar_kind(pb::DateSet::DISCARDED);
+    }
   } else if (dates.intervals().empty()) {
     return {.outcome = Outcome::kDone};
   }
@@ -203,11 +207,11 @@ void JobOwner::take_higher_fence() {
   use_fence(job_.fence());
 }
 
-KeyRanges JobOwner::stored_keys() {
+KeyRanges JobOwner::stored_keys(const pb::RestoreJob& job) {
   KeyRanges stored;
-  const pb::DateSet answer = ask_for_dates(client_, backup::keys_of(job_));
+  const pb::DateSet answer = ask_for_dates(client_, backup::keys_of(job));
   for (const pb::RestoreFences::Range& range : answer.restore_fences().ranges()) {
-    if (range.is_stored() && range.job() == job_.id()) {
+    if (range.is_stored() && range.job() == job.id()) {
       stored = union_of(stored, {{range.low(), range.high()}});
     }
   }

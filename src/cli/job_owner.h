@@ -45,7 +45,7 @@ class JobOwner {
   // Raises the fence on the job's keys, and bars these dates there.
   void raise(const pb::DateSet& dates);
   // The keys whose rows earlier runs have stored. Ask after `raise`.
-  KeyRanges stored_keys();
+  KeyRanges stored_keys(const pb::RestoreJob& job);
   // If this fails, `job` is changed all the same, and the next call records that.
   void update(const pb::RestoreJob& job);
   void end();

@@ -222,7 +222,8 @@ class Restore {
     const pb::DateSet answer = ask_for_dates(client_, asks_all ? KeyRange{} : keys_of(wish_.job));
     facts_ = owner_.facts_in(answer);
     facts_.is_empty = !request_.replace && !holds_any_key();
-    if (owner_.level() < kRestoreJobs && !asks_all) note_listed(answer.unfinished());
+    listed_by_groups_.Clear();
+    if (!asks_all && answer.has_unfinished()) note_listed(answer.unfinished());
   }
 
   bool holds_any_key() {
@@ -234,19 +235,20 @@ class Restore {
 
   // Takes those that are of this backup for open jobs (group/unfinished_restores.h).
   void note_listed(const pb::Restores& unfinished) {
-    listed_by_groups_.Clear();
     std::optional<BackupFolder> folder;
     if (wish_.is_folder) folder.emplace(request_.path);
     for (const pb::Restore& restore : unfinished.restores()) {
       const uint64_t number = restore.backup() - wish_.job.series();
       if (folder ? !folder->has(number) : number != wish_.job.next_number()) continue;
-      KeyRanges keys = intersection_of({{restore.low(), restore.high()}}, {keys_of(wish_.job)});
+      KeyRanges keys =
+          intersection_of(backup::keys_left_to(restore, owner_.record()), {keys_of(wish_.job)});
       for (const pb::RestoreJob& job : listed_by_groups_.jobs()) {
         keys = difference_of(keys, {keys_of(job)});
       }
       for (const KeyRange& range : keys) {
         pb::RestoreJob& job = *listed_by_groups_.add_jobs();
         job.set_phase(pb::RestoreJob::RESTORING);
+        job.set_cluster(wish_.job.cluster());
         job.set_series(wish_.job.series());
         job.set_next_number(number);
         job.set_time_ms(folder ? folder->time_of(number) : wish_.job.time_ms());
@@ -262,6 +264,10 @@ class Restore {
   }
   static bool is_resumed(const RestorePlan& plan) {
     return loads_instant(plan) && plan.verdict != Verdict::kBegin;
+  }
+
+  KeyRanges keys_done(const RestorePlan& plan) {
+    return is_resumed(plan) ? owner_.stored_keys(plan.job) : KeyRanges{};
   }
 
   // Throws a Failure at whatever would keep the plan from being carried out.
@@ -312,7 +318,7 @@ class Restore {
   void print_plan(const RestorePlan& plan) {
     if (loads_instant(plan)) {
       print_instant(plan);
-      print_dry_run(client_, plan.job, *backup_);
+      print_dry_run(client_, plan.job, *backup_, keys_done(plan));
     } else if (plan.verdict == Verdict::kTakeOver) {
       print(fmt::format(
           "Nothing was changed. A restore would bring this standby from {} to {}, and take over.\n",
@@ -359,7 +365,7 @@ class Restore {
       throw holds_key(first_key_);
     }
     print_instant(plan);
-    return load_instant(owner_, *backup_, is_resumed(plan) ? owner_.stored_keys() : KeyRanges{});
+    return load_instant(owner_, *backup_, keys_done(plan));
   }
 
   const RestoreRequest& request_;

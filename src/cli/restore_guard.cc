@@ -1,25 +1,39 @@
 #include "cli/restore_guard.h"
 
 #include "admin/ownership_check.h"
-#include "cli/job_owner.h"
+#include "cli/backup.h"
 
 namespace roamtree::cli {
+namespace {
+
+Failure unfinished(const KeyRange& keys) {
+  return bad_input(
+      "A restore of the keys {} is unfinished, so a backup would lack rows; let it finish, or "
+      "run it again, and then back up.",
+      admin::in_words(keys));
+}
+
+}  // namespace
 
 RestoreGuard::RestoreGuard(Client& client, KeyRange range, Against against)
-    : client_(client),
-      record_(JobOwner(client).record()),
+    : RestoreGuard(JobOwner(client), std::move(range), against) {}
+
+RestoreGuard::RestoreGuard(JobOwner cluster, KeyRange range, Against against)
+    : client_(cluster.client()),
+      record_(cluster.record()),
       range_(std::move(range)),
       against_(against),
       fence_at_start_(record_.last_fence()) {
-  judge();
+  judge(cluster.level());
 }
 
 void RestoreGuard::check() {
-  record_ = JobOwner(client_).record();
-  judge();
+  const JobOwner cluster(client_);
+  record_ = cluster.record();
+  judge(cluster.level());
 }
 
-void RestoreGuard::judge() const {
+void RestoreGuard::judge(FeatureLevel level) const {
   const auto counts = [&](const pb::RestoreJob& job) {
     return range_.overlaps(backup::keys_of(job)) &&
            (job.is_exclusive() || against_ == Against::kEveryRestore);
@@ -34,14 +48,19 @@ void RestoreGuard::judge() const {
           "its folder, or back up the cluster that it follows.",
           keys);
     }
-    throw bad_input(
-        "A restore of the keys {} is unfinished, so a backup would lack rows; let it finish, or "
-        "run it again, and then back up.",
-        keys);
+    throw unfinished(backup::keys_of(job));
   }
   for (const pb::RestoreJob& job : record_.ended()) {
     if (counts(job) && job.fence() > fence_at_start_) {
       throw bad_input("Some keys were restored during this backup; run it again.");
+    }
+  }
+  if (against_ != Against::kEveryRestore || level < kRestoreJobs) return;
+  // Only the groups know of a restore that was begun before the upgrade to that level.
+  const pb::DateSet answer = ask_for_dates(client_, range_);
+  for (const pb::Restore& listed : answer.unfinished().restores()) {
+    for (const KeyRange& keys : backup::keys_left_to(listed, record_)) {
+      if (range_.overlaps(keys)) throw unfinished(keys);
     }
   }
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/keys.h"
+#include "cli/job_owner.h"
 #include "proto/restore.pb.h"
 #include "roamtree/client.h"
 
@@ -23,7 +24,8 @@ class RestoreGuard {
   std::vector<uint64_t> instants_needed(uint64_t series) const;
 
  private:
-  void judge() const;
+  RestoreGuard(JobOwner cluster, KeyRange range, Against against);
+  void judge(FeatureLevel level) const;
 
   Client& client_;
   pb::RestoreRecord record_;

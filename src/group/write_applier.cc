@@ -118,9 +118,13 @@ void WriteApplier::apply_bar(const LoggedWrite& write, const KeyRange& branch) {
   const pb::Restore& restore = dates.restore();
   if (level_ >= kRestoreJobs && dates.has_restore() && is_below(restore.low(), restore.high())) {
     time_.bar_restored({restore.low(), restore.high()}, dates, pb::DateSet::RESTORED);
-    if (restore.is_exclusive() && !restore.finished() && !fences_.excludes({branch})) {
+    if (dates.bar_kind() == pb::DateSet::DISCARDED ||
+        (restore.is_exclusive() && !restore.finished() && !fences_.excludes({branch}))) {
       time_.discard_writes({restore.low(), restore.high()});
     }
+    // A restore with no job may be a takeover that group 0 does not know of. The least feeders'
+    // fence stops no standby that has begun, but no feeder begins one where there is any.
+    if (restore.job() == 0) fences_.apply_bar(/*fence=*/1, restore, branch);
   } else {
     time_.bar_restored({std::string(write.key), branch.high}, dates, pb::DateSet::FORGOTTEN);
   }
