@@ -197,8 +197,8 @@ def test_a_restored_range_bars_exactly_the_writes_that_name_its_keys(new_cluster
     main("backup", tmp_path / "backup", "--from", "event7/", "--to", "event70", *PATIENTLY)
     for cluster in main, spread, whole:
         cluster("restore", tmp_path / "backup", "--replace", *PATIENTLY)
-        # The first cluster has the write's retry record, but cannot tell whether the restore undid the write.
-        cluster("atomic", "-", *same_id, stdin=steps, expect=UNKNOWN)
+        # The first cluster has the write's retry record.
+        cluster("atomic", "-", *same_id, stdin=steps, **({} if cluster is main else {"expect": UNKNOWN}))
         assert cluster("get", "event7/sold", *PATIENTLY).stdout == "1\n"
         cluster("insert", "event8/seat", "sold", *same_id)
         cluster("atomic", "-", "--request-id", request_id(), *PATIENTLY, stdin=steps)
