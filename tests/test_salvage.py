@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import struct
 
 import pytest
 from harness import BAD_INPUT, PATIENTLY, UNKNOWN, wait_until
@@ -111,6 +112,54 @@ def test_three_copies_damaged_in_different_places_lose_nothing(new_fleet):
     fleet.await_health()
     assert rows_of(fleet) == ROWS
     fleet("verify", *PATIENTLY)
+
+
+def leave_only_a_freed_leaf(store, row, old_leaf):
+    """Replaces the row's leaf, and zeroes its page of LMDB's index and the list of free pages."""
+    free_root_at, commit_at, kind_at, index_leaf, header, node_id = 80, 144, 10, 2, 16, slice(24, 32)
+    pages = pages_of(store)
+    meta = max(pages[:2], key=lambda page: struct.unpack_from("<Q", page, commit_at))
+    pages[struct.unpack_from("<Q", meta, free_root_at)[0]] = bytes(4096)
+    [leaf] = [page for page in pages if row.encode() in page]
+    pages[pages.index(leaf)] = leaf[:header] + old_leaf[header:]
+    for number, page in enumerate(pages):
+        if page[kind_at] == index_leaf and (leaf[node_id] in page or leaf[node_id][::-1] in page):
+            pages[number] = bytes(4096)
+    store.write_bytes(b"".join(pages))
+
+
+def pages_of(store):
+    content = store.read_bytes()
+    return [content[at : at + 4096] for at in range(0, len(content), 4096)]
+
+
+@pytest.mark.parametrize(("count", "has_older_copy"), [(1, True), (100, True), (100, False)])
+def test_a_freed_leaf_hides_neither_another_copy_nor_a_loss(new_fleet, count, has_older_copy):
+    fleet = checkpointed_fleet(new_fleet)
+    damaged, emptied, behind = fleet.servers
+    store = store_holding(damaged, "k00500")
+    old_leaf = next(page for page in pages_of(store) if ROWS["k00500"].encode() in page)
+    metas = pages_of(store)[:2]
+    # One row keeps the leaf's fences, and a hundred split it.
+    later = {"k00500": "the later value"} | {f"k00500+{number:03}": "w" * 60 for number in range(1, count)}
+    fleet("load", "-", *PATIENTLY, stdin="".join(f"{key}\t{value}\n" for key, value in later.items()))
+    wait_until(lambda: b"the later value" in store.read_bytes() and pages_of(store)[:2] != metas)
+    fleet("verify", *PATIENTLY)
+    fleet.kill(behind)
+    for value in ("missed", "and known to be committed"):
+        fleet("put", "z", value, *PATIENTLY)
+    fleet.kill(damaged, emptied)
+    leave_only_a_freed_leaf(store, later["k00500"], old_leaf)
+    lost = [emptied] if has_older_copy else [emptied, behind]
+    for server in fleet.servers:
+        if server not in lost:
+            server.start()
+    await_quarantine(fleet)
+    said = fleet("rescue", "--lost", ",".join(map(str, lost)), "--accept-data-loss", *PATIENTLY).stdout
+    ranges = re.findall(r'LOST: .* from "(.+?)" to "(.+?)"', said)
+    assert bool(ranges) != has_older_copy
+    kept = {key: value for key, value in (ROWS | later).items() if not any(low <= key < high for low, high in ranges)}
+    assert rows_of(fleet) == kept and len(kept) > len(ROWS) - 100
 
 
 def test_a_logged_refill_does_not_replace_the_rows_of_a_damaged_leaf(new_fleet, new_cluster, tmp_path):

@@ -65,6 +65,10 @@ std::string entries_between(LogEnd held, LogEnd wanted) {
 
 }  // namespace
 
+KeyRanges GroupSalvage::Copy::leftovers() const {
+  return intersection_of(routing::to_ranges(answer->lost()), routing::to_ranges(answer->filled()));
+}
+
 void GroupSalvage::surveyed(const ClusterStatus::Group& group) {
   if (!is_done_ && group.era >= era_) {
     is_done_ = true;
@@ -178,10 +182,10 @@ std::vector<const GroupSalvage::Copy*> GroupSalvage::ranking() const {
     const bool is_astray = path && copy->usable_end() > path->end();
     // The later its checkpoint, the fewer writes it had to guess at.
     const LogEnd checkpoint = checkpoint_of(*copy->answer).value_or(LogEnd{});
-    return std::tuple(!is_astray, copy->usable_end(), !copy->has_holes(),
-                      copy->has_holes() ? checkpoint : LogEnd{},
-                      !copy->answer->may_hold_old_nodes(), copy->answer->nodes_add_up(),
-                      copy->answer->doubtful().empty());
+    // A hole can be filled, but nothing tells where an old node is.
+    return std::tuple(!is_astray, copy->usable_end(), !copy->answer->may_hold_old_nodes(),
+                      !copy->has_holes(), copy->has_holes() ? checkpoint : LogEnd{},
+                      copy->answer->nodes_add_up(), copy->answer->doubtful().empty());
   });
   return ranked;
 }
@@ -370,10 +374,16 @@ void GroupSalvage::complete(const std::vector<const Copy*>& ranked) {
                                      routing::to_ranges(base.answer->filled())));
   // A row that the log has written is kept even if its leaf is lost.
   doubtful_ = union_of(doubtful_, routing::to_ranges(base.answer->doubtful()));
+  std::vector<std::pair<const Copy*, KeyRanges>> offers;
+  offers.reserve(2 * ranked.size());
   for (const Copy* donor : ranked) {
-    const KeyRanges offered = intersection_of(lost_, routing::to_ranges(donor->answer->sound()));
+    offers.emplace_back(donor, routing::to_ranges(donor->answer->sound()));
+  }
+  for (const Copy* donor : ranked) offers.emplace_back(donor, donor->leftovers());
+  for (const auto& [donor, keys] : offers) {
+    const KeyRanges offered = intersection_of(lost_, keys);
     note_rows_from(*donor, offered);
-    if (!offered.empty() && !is_trial_) {
+    if (!offered.empty() && !is_trial_ && donor != &base) {
       *request_to(*donor).mutable_read() = routing::to_routes({offered.front()})[0];
       return;
     }

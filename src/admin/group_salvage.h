@@ -75,8 +75,11 @@ class GroupSalvage {
     ClusterStatus::LogEnd usable_end() const { return {answer->last_term(), answer->last_index()}; }
     // Whether its replay had to guess at some rows.
     bool has_holes() const {
-      return answer->has_holes() || !answer->lost().empty() || !answer->filled().empty();
+      if (!answer->questions().empty()) return answer->has_holes();
+      return !answer->lost().empty() || !answer->filled().empty();
     }
+    // The lost keys for which it falls back on pages that may be old (control/replacement_rows.h).
+    KeyRanges leftovers() const;
   };
 
   void take_next_step();

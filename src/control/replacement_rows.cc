@@ -49,7 +49,7 @@ tree::NodeRef ReplacementRows::build_leaf(const tree::Frame& frame) const {
 
 ReplacementRows find_leftover_rows(const store::DamagedStore& store,
                                    const std::set<NodeId>& old_nodes, const KeyRanges& keys,
-                                   uint64_t next_version) {
+                                   const LostLeaves& lost_leaves, uint64_t next_version) {
   if (keys.empty()) return {};
   std::multimap<uint64_t, tree::NodeRef, std::greater<>> leaves_by_version;
   const auto consider = [&](const tree::NodeRef& node) {
@@ -63,11 +63,19 @@ ReplacementRows find_leftover_rows(const store::DamagedStore& store,
 
   ReplacementRows found;
   std::set<NodeId> used;
+  KeyRanges unclaimed = keys;
+  for (const auto& [id, fences] : lost_leaves) unclaimed = difference_of(unclaimed, {fences});
   for (const auto& [version, leaf] : leaves_by_version) {
     if (!used.insert(leaf->id()).second) continue;
+    const KeyRanges fences = fences_of(*leaf);
+    const auto lost = lost_leaves.find(leaf->id());
+    const bool fits = lost == lost_leaves.end() ? difference_of(fences, unclaimed).empty()
+                                                : fences == KeyRanges{lost->second};
+    if (!fits) continue;
+    unclaimed = difference_of(unclaimed, fences);
     std::string packed;
     tree::RowWriter(packed).add_leaf(*leaf, leaf->low(), leaf->high(), tree::Direction::kForwards);
-    found.add(intersection_of(keys, fences_of(*leaf)), packed);
+    found.add(intersection_of(keys, fences), packed);
   }
   return found;
 }

@@ -43,10 +43,14 @@ struct Corrections {
   bool may_hold_old_nodes = false;
 };
 
-// The last resort for `keys`: the latest leaves, with versions below `next_version`, that the store
-// has outside its index or among `old_nodes`. Any of them may be out of date.
+// The fences of the lost leaves whose parents are sound.
+using LostLeaves = std::map<NodeId, KeyRange>;
+
+// The last resort for the holes `keys`: the latest leaves, with versions below `next_version`, that
+// the store has outside its index or among `old_nodes`. Any of them may be out of date. One that
+// does not fit among the other nodes certainly is, and is left out.
 ReplacementRows find_leftover_rows(const store::DamagedStore& store,
                                    const std::set<NodeId>& old_nodes, const KeyRanges& keys,
-                                   uint64_t next_version);
+                                   const LostLeaves& lost_leaves, uint64_t next_version);
 
 }  // namespace roamtree::control

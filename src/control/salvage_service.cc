@@ -103,11 +103,41 @@ bool recover_part(const replica::QuarantinedData& remains, size_t count,
   return commands && group.recover(remains.checkpoint.machine, *commands, corrections);
 }
 
-// Sealed keys are left out, since the rest of its log may give them away.
-KeyRanges keys_served_by(replica::Replica& replica) {
+// The keys that it would hold at the end of its log, which it cannot apply without a leader.
+KeyRanges keys_held_by(replica::Replica& replica) {
+  const group::Group& group = home::group_of(replica);
   KeyRanges keys;
-  for (const auto& [low, owned] : home::group_of(replica).owned_branches().all()) {
-    if (!owned.sealed_for) append(keys, owned.branch.range);
+  if (!group.has_begun() && replica.group() == kFirstGroup) keys = {KeyRange{}};
+  std::map<GroupId, KeyRange> sealed;
+  for (const auto& [low, owned] : group.owned_branches().all()) {
+    append(keys, owned.branch.range);
+    if (owned.sealed_for) sealed[*owned.sealed_for] = owned.branch.range;
+  }
+  std::map<GroupId, uint64_t> last_offers;
+  const auto follow = [&](const pb::Command& command) {
+    if (command.has_seal()) {
+      sealed[GroupId{command.seal().target()}] = {command.seal().low(), command.seal().high()};
+    } else if (command.has_end_move()) {
+      const auto ended = sealed.extract(GroupId{command.end_move().target()});
+      if (ended && command.end_move().outcome().has_route()) {
+        keys = difference_of(keys, {ended.mapped()});
+      }
+    } else if (command.has_adopt()) {
+      const pb::Command::Adopt& adopt = command.adopt();
+      const GroupId source{adopt.source()};
+      uint64_t& last = last_offers[source];
+      last = std::max(last, group.owned_branches().partner(source).last_received.number());
+      if (adopt.slice().number() <= last) return;
+      last = adopt.slice().number();
+      if (adopt.time_limit_ms() != 0 && command.time_ms() > adopt.time_limit_ms()) return;
+      const KeyRanges offered{{adopt.slice().low(), adopt.slice().high()}};
+      if (intersection_of(keys, offered).empty()) keys = union_of(keys, offered);
+    }
+  };
+  for (raft::Index index = replica.applied_index(); index < replica.last_index(); ++index) {
+    const auto commands = commands_after(index, {&replica.entry(index + 1), 1});
+    if (!commands) return {};
+    for (const auto& each : *commands) follow(each.second);
   }
   return keys;
 }
@@ -144,7 +174,7 @@ class SalvageService::Salvage {
   }
 
   bool is_ready_for(const pb::SalvageRequest::Install& install) const {
-    return group_ && group_->lost() == routing::to_ranges(install.lost()) &&
+    return group_ && wanted() == routing::to_ranges(install.lost()) &&
            (!install.has_last() || position_of(install.last()) == end_);
   }
 
@@ -178,7 +208,7 @@ class SalvageService::Salvage {
     if (request.has_read_entries()) {
       answer.set_entries(first_entries_of(request.read_entries(), remains_.runs));
     }
-    if (group_ && request.has_fill() && !group_->fill(request.fill())) group_.reset();
+    if (group_ && request.has_fill()) fill(request.fill());
     if (group_ && request.has_read()) read({request.read().low(), request.read().high()}, answer);
     if (group_ && request.has_ask()) *answer.mutable_reply() = reply_to(request.ask());
     if (group_ && request.has_mend()) mend(request.mend());
@@ -189,15 +219,33 @@ class SalvageService::Salvage {
       *answer.add_questions() = std::move(question);
     }
     answer.set_has_holes(group_->has_holes());
-    answer.set_may_hold_old_nodes(may_hold_old_nodes());
+    answer.set_may_hold_old_nodes(remains_.store->may_hold_old_nodes);
     answer.set_nodes_add_up(remains_.store->nodes_add_up);
     answer.set_last_term(raw(end_.term));
     answer.set_last_index(raw(end_.index));
-    *answer.mutable_sound() = routing::to_routes(group_->sound());
-    *answer.mutable_lost() = routing::to_routes(group_->lost());
-    *answer.mutable_filled() = routing::to_routes(group_->filled());
+    const KeyRanges& leftovers = group_->leftover_keys();
+    // A lent row that is old may have led the replay astray anywhere.
+    const KeyRanges unsure =
+        mending_.corrections().may_hold_old_nodes ? group_->sound() : group_->filled();
+    *answer.mutable_sound() = routing::to_routes(difference_of(group_->sound(), leftovers));
+    *answer.mutable_lost() = routing::to_routes(wanted());
+    *answer.mutable_filled() = routing::to_routes(union_of(unsure, leftovers));
     *answer.mutable_doubtful() = routing::to_routes(group_->doubtful());
     return answer;
+  }
+
+  // Any other copy's leaf is better than a leftover, which may be a page that was freed long ago.
+  KeyRanges wanted() const { return union_of(group_->lost(), group_->leftover_keys()); }
+
+  void fill(const pb::SalvagedRows& rows) {
+    prepare_leftovers({rows.range().low(), rows.range().high()}, /*defer=*/true);
+    if (group_ && !group_->fill(rows)) group_.reset();
+  }
+
+  // A replay forgets what has been filled in, and the command then gives it again.
+  void prepare_leftovers(const KeyRange& range, bool defer) {
+    if (intersection_of(group_->leftover_keys(), {range}).empty()) return;
+    if (std::exchange(defers_leftovers_, defer) != defer) replay();
   }
 
   void examine() {
@@ -239,6 +287,7 @@ class SalvageService::Salvage {
   void replay() {
     end_ = remains_.usable_end();
     group_.emplace(id_.group, remains_.store.get());
+    if (defers_leftovers_) group_->defer_leftovers();
     earlier_.reset();
     if (!recover_part(remains_, remains_.entries.size(), mending_.corrections(), *group_)) {
       group_.reset();
@@ -285,7 +334,8 @@ class SalvageService::Salvage {
 
   void read(const KeyRange& range, pb::SalvageAnswer& answer) {
     if (!is_below(range.low, range.high)) return;
-    if (intersection_of(group_->sound(), {range}) != KeyRanges{range}) return;
+    prepare_leftovers(range, /*defer=*/false);
+    if (!group_ || intersection_of(group_->sound(), {range}) != KeyRanges{range}) return;
     std::optional<pb::SalvagedRows> rows = group_->rows_in(range, kRowBytesPerAnswer);
     if (!rows) return group_.reset();
     *answer.mutable_rows() = std::move(*rows);
@@ -299,6 +349,7 @@ class SalvageService::Salvage {
   // Empty if nothing can be made of the copy.
   std::optional<SalvagedGroup> group_;
   Mending mending_;
+  bool defers_leftovers_ = false;
   // The same copy, replayed only as far as another's checkpoint.
   std::optional<SalvagedGroup> earlier_;
   raft::LogPosition earlier_end_;
@@ -325,7 +376,7 @@ void SalvageService::receive(PeerId from, const pb::SalvageRequest& request) {
   if (request.has_withdraw()) {
     if (!replica->is_empty()) host_.withdraw(group, "A rescue is combining this group's copies.");
   } else if (request.has_examine_replica()) {
-    *answer(from, request).mutable_sound() = routing::to_routes(keys_served_by(*replica));
+    *answer(from, request).mutable_sound() = routing::to_routes(keys_held_by(*replica));
   } else if (request.install().blank()) {
     install(request, std::make_shared<Salvage>(quarantine_, store::QuarantineId{group},
                                                transport_.cluster()));

@@ -130,6 +130,10 @@ bool SalvagedGroup::repair_branches(const Corrections& corrections) {
   for (size_t index = 0; index < branches.size(); ++index) {
     if (branches[index].is_whole()) continue;
     was_repaired_ = true;
+    if (index < owned_count) {
+      branches[index].visit_lost_leaves(
+          [&](const tree::Child& lost, NodeId /*right*/) { lost_leaves_[lost.id] = lost.range; });
+    }
     tree::Workspace nodes(*this, counters(), state_.config().node_bytes());
     const std::optional<tree::Branch> rebuilt = branches[index].rebuild(read_node, nodes);
     if (!rebuilt) return false;
@@ -163,6 +167,8 @@ bool SalvagedGroup::rebuild_lost_leaves(const tree::DamagedBranch& branch,
 }
 
 bool SalvagedGroup::fill_holes(const Corrections& corrections) {
+  leftovers_ = find_leftover_rows(*store_, corrections.old_nodes, holes_at_checkpoint_.front(),
+                                  lost_leaves_, next_version_at_checkpoint_);
   for (const auto& [tree, rows] : corrections.trees) {
     KeyRanges& holes = holes_at_checkpoint_.at(tree);
     if (!put_rows(tree, rows, holes)) return false;
@@ -170,12 +176,15 @@ bool SalvagedGroup::fill_holes(const Corrections& corrections) {
   }
   has_lost_retry_records_ =
       !std::ranges::all_of(std::span(holes_at_checkpoint_).subspan(1), std::ranges::empty);
-  holes_ = holes_at_checkpoint_.front();
-  const ReplacementRows leftovers =
-      find_leftover_rows(*store_, corrections.old_nodes, holes_, next_version_at_checkpoint_);
-  filled_ = leftovers.keys();
-  lost_ = difference_of(holes_, filled_);
-  return put_rows(0, leftovers, filled_);
+  lost_ = holes_ = holes_at_checkpoint_.front();
+  leftover_keys_ = intersection_of(holes_, leftovers_.keys());
+  return defers_leftovers_ || use_leftovers();
+}
+
+bool SalvagedGroup::use_leftovers() {
+  filled_ = union_of(filled_, leftover_keys_);
+  lost_ = difference_of(lost_, leftover_keys_);
+  return put_rows(0, std::exchange(leftovers_, {}), leftover_keys_);
 }
 
 bool SalvagedGroup::put_rows(uint32_t tree, const ReplacementRows& rows, const KeyRanges& keys) {
@@ -231,7 +240,9 @@ bool SalvagedGroup::replay(const Commands& commands) {
     if (!command.has_end_move() && !command.has_rescue()) continue;
     // Keys that have been given away are no longer this group's loss.
     state_.ParseFromString(group.save());
-    for (KeyRanges* keys : {&holes_, &lost_, &filled_}) *keys = intersection_of(*keys, held());
+    for (KeyRanges* keys : {&holes_, &lost_, &filled_, &leftover_keys_}) {
+      *keys = intersection_of(*keys, held());
+    }
   }
   return state_.ParseFromString(group.save());
 }
@@ -350,6 +361,7 @@ bool SalvagedGroup::fill(const pb::SalvagedRows& rows) {
 
 std::optional<SalvagedGroup::Image> SalvagedGroup::revive(const pb::Command& step,
                                                           const pb::Config& config) {
+  if (!use_leftovers()) return std::nullopt;
   group::Group group(id_, *this, serialize(state_));
   const bool had_begun = group.has_begun();
   pb::Command begin;

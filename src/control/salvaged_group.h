@@ -49,6 +49,12 @@ class SalvagedGroup final : private tree::NodeSource {
   [[nodiscard]] bool recover(std::string_view saved, const Commands& commands,
                              const Corrections& corrections);
 
+  // Call it before `recover` if `fill` is to replace leftovers. The commands then do not read them,
+  // and `revive` puts in those that are still needed.
+  void defer_leftovers() { defers_leftovers_ = true; }
+  // The keys for which there are only the rows of `find_leftover_rows`.
+  const KeyRanges& leftover_keys() const { return leftover_keys_; }
+
   const pb::SavedGroup& state() const { return state_; }
   const KeyRanges& lost() const { return lost_; }
   // The keys that were lost, and now have rows that may be out of date.
@@ -90,6 +96,7 @@ class SalvagedGroup final : private tree::NodeSource {
   // Returns whether it has built any.
   bool rebuild_lost_leaves(const tree::DamagedBranch& branch, const ReplacementRows& rows);
   bool fill_holes(const Corrections& corrections);
+  bool use_leftovers();
   bool put_rows(uint32_t tree, const ReplacementRows& rows, const KeyRanges& keys);
   bool put_if_absent(uint32_t tree, const tree::Row& row);
   bool replay(const Commands& commands);
@@ -112,6 +119,10 @@ class SalvagedGroup final : private tree::NodeSource {
   KeyRanges holes_;
   KeyRanges lost_;
   KeyRanges filled_;
+  LostLeaves lost_leaves_;
+  ReplacementRows leftovers_;
+  KeyRanges leftover_keys_;
+  bool defers_leftovers_ = false;
   // Whether the repair made nodes that no other replica has. If so, the versions of later nodes
   // differ from the other replicas' too.
   bool was_repaired_ = false;

@@ -179,6 +179,61 @@ TEST(Mending, ALeafThatIsOldInOneCopyComesFromAnother) {
   bank.expect_exact_rescue();
 }
 
+// The leaf changes between the checkpoints, so the other copy's version does not show that it is
+// old.
+TEST(Mending, ACopyWithALostLeafIsPreferredToOneWithAnOldLeaf) {
+  for (const size_t earlier : {0, 1}) {
+    SCOPED_TRACE(earlier);
+    Bank bank(1);
+    const store::Drive::Store before = bank.site.servers[0].drive.stores[kFirstGroup];
+    const auto old = std::ranges::find_if(before.nodes, [](const auto& each) {
+      return each.second->is_leaf() && each.second->find(account(10));
+    });
+    if (earlier == 0) bank.site.put(account(old->second->find(account(9)) ? 9 : 11), "400");
+    bank.stop_checkpoints_of(bank.site.servers[earlier]);
+    bank.site.put(account(10), "500");
+    bank.site.cluster.wait(2s);
+    bank.site.kill_all();
+    store::Drive::Store& store = bank.site.servers[0].drive.stores[kFirstGroup];
+    store.nodes[old->first] = old->second;
+    store.rotten = NodeId{1};
+    for (const size_t server : {1, 2}) bank.lose_leaf(server, 90);
+    bank.expect_exact_rescue();
+  }
+}
+
+TEST(Salvage, ATrialFollowsTheMovesInTheLogOfAnOlderSoundCopy) {
+  for (const bool ends_with_keys : {true, false}) {
+    SCOPED_TRACE(ends_with_keys);
+    Bank bank(1);
+    DamagedSite& site = bank.site;
+    const KeyRange moved{"k050", "k110"};
+    const GroupId other = site.cluster.data_groups().back();
+    if (ends_with_keys) {
+      ASSERT_EQ(site.cluster.move(moved, other), "");
+    }
+    bank.stop_checkpoints_of(site.servers[2]);
+    ASSERT_EQ(site.cluster.move(moved, ends_with_keys ? kFirstGroup : other), "");
+    site.cluster.wait(2s);
+    site.servers[2].kill();
+    site.cluster.wait(5s);
+    if (!ends_with_keys) {
+      ASSERT_EQ(site.cluster.move(moved, kFirstGroup), "");
+    }
+    for (const char* key : {"k010", "k020"}) {
+      site.cluster.wait(2s);
+      site.put(key, "later");
+    }
+    for (const size_t server : {0, 1}) site.servers[server].kill();
+    for (const size_t server : {0, 1}) bank.lose_leaf(server, 80);
+    site.start_all();
+    const std::string trial = site.rescue(/*accept_data_loss=*/false).message;
+    EXPECT_EQ(trial.find("would lose") == std::string::npos, ends_with_keys) << trial;
+    const std::string real = site.rescue().message;
+    EXPECT_EQ(real.find("LOST") == std::string::npos, ends_with_keys) << real;
+  }
+}
+
 TEST(Mending, ALeafUnderALostInnerNodeComesFromAnotherCopy) {
   Bank bank(1);
   bank.site.stop_checkpoints();
