@@ -356,6 +356,7 @@ bool SalvagedGroup::fill(const pb::SalvagedRows& rows) {
   }
   filled_ = union_of(filled_, intersection_of(lost_, {range}));
   lost_ = difference_of(lost_, {range});
+  leftover_keys_ = difference_of(leftover_keys_, {range});
   return true;
 }
 
