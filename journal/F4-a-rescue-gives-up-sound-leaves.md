@@ -20,3 +20,4 @@ A tester of rescues found that a freed page, of what was once a queue's last lea
 The command of 0.7.0 calls those keys `LOST`, although their rows are kept.
 
 Test: `test_a_freed_leaf_hides_neither_another_copy_nor_a_loss`.
+The first attempt at this never ended a rescue, since keys that had been filled were still reported as leftovers. No story noticed: the simulator's stores have no unindexed pages.

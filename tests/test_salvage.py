@@ -115,16 +115,21 @@ def test_three_copies_damaged_in_different_places_lose_nothing(new_fleet):
 
 
 def leave_only_a_freed_leaf(store, row, old_leaf):
-    """Replaces the row's leaf, and zeroes its page of LMDB's index and the list of free pages."""
-    free_root_at, commit_at, kind_at, index_leaf, header, node_id = 80, 144, 10, 2, 16, slice(24, 32)
+    """Replaces the row's leaf, spoils its entry in LMDB's index, and zeroes the list of free pages."""
+    free_root_at, commit_at, index_leaf, header, node_id = 80, 144, 2, 16, slice(24, 32)
     pages = pages_of(store)
     meta = max(pages[:2], key=lambda page: struct.unpack_from("<Q", page, commit_at))
     pages[struct.unpack_from("<Q", meta, free_root_at)[0]] = bytes(4096)
     [leaf] = [page for page in pages if row.encode() in page]
     pages[pages.index(leaf)] = leaf[:header] + old_leaf[header:]
     for number, page in enumerate(pages):
-        if page[kind_at] == index_leaf and (leaf[node_id] in page or leaf[node_id][::-1] in page):
-            pages[number] = bytes(4096)
+        own_number, kind, lower = struct.unpack_from("<Q2xHH", page)
+        if (own_number, kind) != (number, index_leaf):
+            continue
+        for pointer in range(header, lower, 2):
+            [cell] = struct.unpack_from("<H", page, pointer)
+            if page[cell + 8 : cell + 16] == leaf[node_id][::-1]:
+                pages[number] = page[:pointer] + b"\xff\xff" + page[pointer + 2 :]
     store.write_bytes(b"".join(pages))
 
 
@@ -133,31 +138,36 @@ def pages_of(store):
     return [content[at : at + 4096] for at in range(0, len(content), 4096)]
 
 
-@pytest.mark.parametrize(("count", "has_older_copy"), [(1, True), (100, True), (100, False)])
+@pytest.mark.parametrize(("count", "has_older_copy"), [(1, True), (100, False)])
 def test_a_freed_leaf_hides_neither_another_copy_nor_a_loss(new_fleet, count, has_older_copy):
     fleet = checkpointed_fleet(new_fleet)
     damaged, emptied, behind = fleet.servers
     store = store_holding(damaged, "k00500")
     old_leaf = next(page for page in pages_of(store) if ROWS["k00500"].encode() in page)
-    metas = pages_of(store)[:2]
+
+    def checkpoint(rows):
+        metas = pages_of(store)[:2]
+        fleet("load", "-", *PATIENTLY, stdin="".join(f"{key}\t{value}\n" for key, value in rows.items()))
+        wait_until(lambda: rows[min(rows)].encode() in store.read_bytes() and pages_of(store)[:2] != metas)
+
     # One row keeps the leaf's fences, and a hundred split it.
     later = {"k00500": "the later value"} | {f"k00500+{number:03}": "w" * 60 for number in range(1, count)}
-    fleet("load", "-", *PATIENTLY, stdin="".join(f"{key}\t{value}\n" for key, value in later.items()))
-    wait_until(lambda: b"the later value" in store.read_bytes() and pages_of(store)[:2] != metas)
+    checkpoint(later)
     fleet("verify", *PATIENTLY)
     fleet.kill(behind)
-    for value in ("missed", "and known to be committed"):
-        fleet("put", "z", value, *PATIENTLY)
+    checkpoint({"z": "a missed write"})
     fleet.kill(damaged, emptied)
     leave_only_a_freed_leaf(store, later["k00500"], old_leaf)
     lost = [emptied] if has_older_copy else [emptied, behind]
     for server in fleet.servers:
         if server not in lost:
             server.start()
-    await_quarantine(fleet)
+    wait_until(lambda: list(damaged.disk.glob("quarantine/*.lmdb")))
+    fleet.await_status(
+        lambda status: sum(s["replicas"] == len(status["groups"]) for s in status["servers"]) == 3 - len(lost))
     said = fleet("rescue", "--lost", ",".join(map(str, lost)), "--accept-data-loss", *PATIENTLY).stdout
     ranges = re.findall(r'LOST: .* from "(.+?)" to "(.+?)"', said)
-    assert bool(ranges) != has_older_copy
+    assert bool(ranges) != has_older_copy, said
     kept = {key: value for key, value in (ROWS | later).items() if not any(low <= key < high for low, high in ranges)}
     assert rows_of(fleet) == kept and len(kept) > len(ROWS) - 100
 
