@@ -60,6 +60,8 @@ def test_a_jump_that_comes_again_has_ten_minutes_of_its_own(new_fleet, tmp_path)
     context = tls_context(certs / "read-only")
     server.set_dials(wall_error_s=20 * YEAR_S)
     link = Link(server.address, context)
+    # Until the server has read the link's greeting, the skip would end it as a slow handshake.
+    link.catch_up()
     server.set_dials(skipped_s=700)
     link.catch_up()
     link.catch_up()
