@@ -13,3 +13,7 @@ Across processes it is promised only for a caller's ID, whose losses are always 
 
 If the two copies must count as one call, the only fix is to log every loser. After an unlogged no, the cluster's state is the same as if that attempt had been lost, and the retry of a lost attempt must be able to win.
 That means never setting `may_lose_unlogged` in `Engine::may_ship`, at a commit for each loser.
+
+## A second opinion
+
+A tester of time read the documents of 0.4.0, and judged that the two answers do break its third promise, narrowly. A retry "gets the first attempt's result", with no exception for clones, and if the shared attempt wins, both copies are told done for one insert. So U13 is open, and its fix is to log every loser.

@@ -1,1 +1,54 @@
-# The fixes of 0.8.0
+# The fixes of 0.8.0: their cost, and the attempts to break them
+
+About ninety bugs of 0.7.0 were fixed in whole or in part, each with [its own entry](README.md#bugs-of-070).
+Together they cost the main workload nothing that four runs could show. Some cost availability, as listed below.
+Testers who had written no fix then found about thirty more bugs, a dozen of which the fixes had caused.
+[The README](../README.md#known-issues) lists all that is still open.
+
+## Speed
+
+`scripts/measure --row busy --quick --batch-ms 1 --rate 700000 --ramp --warmup 5`, on an otherwise idle virtual AMD EPYC of 32 cores. 2c94c12 and 1a7c8a02 ran in turn. No run had an error or a wrong answer.
+
+| Run | Writes' p99 (ms) | Lookups' p99 (ms) | Servers' CPU for a call (µs) | Clients' (µs) | The cores waited for the host (s) |
+|---|---|---|---|---|---|
+| 0.7.0 | 12.8 | 7.9 | 14.8 | 12.1 | 47 |
+| 0.8.0 | 13.6 | 7.5 | 14.6 | 12.1 | 61 |
+| 0.7.0 | 12.8 | 7.1 | 14.5 | 12.0 | 41 |
+| 0.8.0 | 7.0 | 3.8 | 15.9 | 11.4 | 2 |
+| 0.7.0 | 9.4 | 5.0 | 15.0 | 11.9 | 14 |
+| 0.8.0 | 9.8 | 5.0 | 15.1 | 11.8 | 20 |
+| 0.7.0 | 6.5 | 3.7 | 15.4 | 11.4 | 5 |
+| 0.8.0 | 6.8 | 3.8 | 15.8 | 11.3 | 2 |
+
+The p99 follows the host's waits, and not the release. The fixes were measured only together. This workload uses no gateway, watch or write across groups, so the costs that those entries give are reasoned.
+
+## Availability
+
+- A restarted server is `healthy` only once it has read all its data (F1).
+- An emptied server whose `join` names no live member waits, and addresses that lead to two clusters are refused (J1, J2).
+- A close or an exit with an unknown write takes up to 2 s more (U1).
+- A gateway holds a write after a silence for 5 ms and four round trips, and refuses some after a stall (D2).
+- A restore needs group 0, and a standby takes no writes and gives no backups (R2, R5, R22).
+- An `atomic` across groups is refused while the holds that it reads keep ending (T10).
+
+## The attempts to break the fixes
+
+| Tester of | Tried | Found, and fixed | Found, and open |
+|---|---|---|---|
+| Restores | R1, R2, R7, R18, R22 and R26 through an upgrade, with both releases' commands. The rest of R only by reading | An interrupted restore was forgotten in an upgrade; a refill skipped rows; R1 after an old command; R26 with no standby | R2 with an old feeder, and a rest of R26 |
+| Recovery | J1 to J3, F1, F2 and F11 to F13, and a rolling upgrade with TLS | A bad patch kept a server from starting; `verify` passed beside a dead server; `init` on a server that a cluster calls | F11, F20, F21, J6 |
+| Libraries and watches | 7,900 cancelled calls under faults, U4 to U6, U10, and five kinds of watcher. U3, U8, U11, V3 to V10 and Z1 only by reading and by their scripts | A forked parent's write; iterators could not be closed; a polled watch never began; a stale empty batch; half a millisecond | |
+| Time and the command | T2, T3, T6, T10, T12, U7, Z2, Z7, D13, R21, Y2, Y3, Y5 and Y6. T1, T5, T11, Y1 and Y4 only by reading and by their scripts | A starved erasure; the tutorial's repeated purchase | T10, T13 to T15, Z9 |
+| Rescues | F3 to F5, F7, F8, F15 and F17, also with TLS and mixed releases | A freed leaf hid a sound copy; an old leaf was preferred; a trial named a false loss | F5 |
+| The gateway | D1 to D7, D9, D10, Z3, Z4 and Z8, with real clients | A pipeline ran on in a cut; database 0 after an `MGET` | D3 |
+
+No tester has tried F6, F16, F18 or J5, nor the fixes in the third column.
+
+The same testers checked each older test that a fix had changed, and found six weaker. Four have been made strict again: `Damage.*`, `SequencerTest.AUseThatIsForgottenStillCounts`, the gateway's fuzzer, and the model of a standby at level 6, which had been deleted.
+Three stories of the salvage no longer hit its last step with their faults. `EverythingRestartsWithOneDiskEmptyOrDamaged` no longer has a server that joins only itself, since J1's fix makes that one wait. The new model of restores does not check that an earlier feeder stops.
+
+## Seen, and not traced
+
+- `test_so_it_has_for_a_client_that_does_nothing_in_between[is stopped-alice]` failed once on a loaded machine, and passed 60 times of 60 on 0.7.0. By reading, a stop between the two readings of the clock in `ClockWatch::look` would do that.
+- `test_an_interrupted_restore_can_be_run_again` once timed out in its set-up, at low priority and a load average of 90.
+- An `atomic` that fails on a hold which its own earlier step made is still told a wrong `ttl`, if the groups' times differ.

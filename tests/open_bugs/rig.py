@@ -2,6 +2,7 @@
 import contextlib, json, os, signal, subprocess, sys, tempfile, time, traceback, uuid
 
 CONTROL = "--control" in sys.argv
+LAST_RELEASE = f"{os.environ['ROAMTREE_SOURCE']}/build/last/bin/roamtree"
 
 
 class SetUp(Exception):
