@@ -21,4 +21,4 @@ It also exited 0 if a server died after its groups had been audited, as a tester
 **Tests.** `SoundReplicas.DamageToEachDiskInTurn…` for each of the four signs, `SoundReplicas.OneThatHasNotReadItsStore…`, `test_verify_has_every_replica_read_its_disk`.
 `Damage.*` again demand that the start itself finds the damage, with no help from a read. `StalledMember.IsNotOneThatReceivesALongCopy…` and `test_a_rescue_of_a_lost_majority` expected 0 from a partial `verify`; they now expect its findings.
 
-**A seed that failed.** `verify` at first gave up on a copy after 5 s, as on a dead server. In `passing-faults` 1462 the last writes left three replicas to be copied for a little longer than that. It now waits for a copy for its whole timeout.
+**A seed that failed.** `verify` at first gave up on a copy after 5 s, as on a dead server. In `passing-faults` 1462 the last writes left three replicas to be copied for a little longer than that. It now waits for a copy for half of its timeout. To wait for all of it failed `StalledMember.IsNotOneThatReceivesALongCopy`, by which a long copy must not hold up the check of the others.

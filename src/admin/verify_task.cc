@@ -22,8 +22,9 @@ namespace {
 
 // Few audits run at once, because each reads a whole group on all its servers.
 const Bound kAuditsAtOnce{"audits at once", 4, /*least=*/1};
-// A server that is down is awaited for 5 s of the usual timeout, and a copy for all of it.
-constexpr int kWaitsInTimeout = 6;
+// Of the usual timeout, a replica that is down is awaited for 5 s, and one being copied for 15 s.
+constexpr int kWaitsForAServerInTimeout = 6;
+constexpr int kWaitsForACopyInTimeout = 2;
 
 class VerifyTask final : public AdminTask {
  public:
@@ -68,8 +69,8 @@ class VerifyTask final : public AdminTask {
   // The groups that lack a sound replica as of the last survey, and those that did at their audits.
   std::set<GroupId> lacking_;
   std::set<GroupId> partly_audited_;
-  // Since when every survey has found a server down.
-  Instant down_since_ = kNever;
+  // Since when every survey has found a replica down or being copied.
+  Instant left_out_since_ = kNever;
   StoreCheck stores_{context_};
   OwnershipCheck ownership_{context_};
 };
@@ -105,7 +106,8 @@ void VerifyTask::surveyed(const ClusterStatus& status) {
     if (stores_.forget_unless_among(group.id, up) || has_healed) audited_.erase(group.id);
   }
   servers_down_ = missed.size();
-  down_since_ = servers_down_ != 0 ? std::min(down_since_, context_.clock.now()) : kNever;
+  const bool leaves_out = servers_down_ != 0 || incomplete_replicas_ != 0;
+  left_out_since_ = leaves_out ? std::min(left_out_since_, context_.clock.now()) : kNever;
   ownership_.surveyed(status);
   const auto is_retired = [&](const auto& entry) { return !status.lists(entry.first); };
   for (const auto& entry : replicas_ | std::views::filter(is_retired)) {
@@ -160,8 +162,9 @@ void VerifyTask::finish_if_done() {
   }
   if (!tree_checked_ || !audits_.empty() || !stores_.is_done()) return;
   if (partly_audited_.empty()) return finish(Outcome::kDone, findings());
-  // A server may have missed only one survey.
-  if (down_since_ <= context_.clock.now() - context_.settings.timeout / kWaitsInTimeout) {
+  // A server may miss one survey, and a copy may end in a moment. But either may take hours.
+  const int waits = servers_down_ != 0 ? kWaitsForAServerInTimeout : kWaitsForACopyInTimeout;
+  if (left_out_since_ <= context_.clock.now() - context_.settings.timeout / waits) {
     finish(Outcome::kRefused, findings());
   }
 }
