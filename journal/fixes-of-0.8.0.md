@@ -45,7 +45,7 @@ The p99 follows the host's waits, and not the release. The fixes were measured o
 No tester has tried F6, F16, F18 or J5, nor the fixes in the third column.
 
 The same testers checked each older test that a fix had changed, and found six weaker. Four have been made strict again: `Damage.*`, `SequencerTest.AUseThatIsForgottenStillCounts`, the gateway's fuzzer, and the model of a standby at level 6, which had been deleted.
-Three stories of the salvage no longer hit its last step with their faults. `EverythingRestartsWithOneDiskEmptyOrDamaged` no longer has a server that joins only itself, since J1's fix makes that one wait. The new model of restores does not check that an earlier feeder stops.
+Three stories of the salvage no longer hit its last step with their faults. `EverythingRestartsWithOneDiskEmptyOrDamaged` no longer has a server that joins only itself, since J1's fix makes that one wait. The fuzzer still lets `EXEC` close a connection whose transaction has had an error. The new model of restores does not check that an earlier feeder stops.
 
 ## Seen, and not traced
 

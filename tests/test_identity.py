@@ -75,10 +75,14 @@ def test_a_new_cluster_on_a_lost_machines_address_stays_apart(new_fleet):
     assert_init_is_refused(spare, called=reused)
     assert all("Joined cluster" not in server.log() for server in spare)
 
+    # While nobody calls it, the address can pass to another cluster.
+    for server in main[:3]:
+        server.pause()
     for server in spare:
         replace_disk(server)
-    spare[0] = fleet.add()
     found_another_cluster(spare)
+    for server in main[:3]:
+        server.resume()
     roamtree("insert", "seat", "drill", *PATIENTLY, cluster=addresses_of(*spare))
     for _ in range(10):
         assert roamtree("get", "seat", *PATIENTLY, cluster=addresses_of(*main)).stdout == "alice\n"

@@ -86,6 +86,7 @@ class Damage : public testing::TestWithParam<bool> {
     const Result<Checkpoint> opened = open_as(bytes);
     if (!opened.ok()) return is_damage(opened.status);
     EXPECT_EQ(opened.value, last);
+    EXPECT_TRUE(GetParam() || store->was_read_whole_at_open());
     if (!store->was_read_whole_at_open() && notices_in_scrubbing()) {
       // The replica serves until the scrub gets that far, and no read may give wrong bytes.
       EXPECT_TRUE(open_as(bytes).ok());

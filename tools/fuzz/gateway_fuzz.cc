@@ -162,8 +162,15 @@ void converse(std::string_view stream, size_t piece_bytes, Settings settings, Ra
     // Only a command in capitals that has failed, and whose error phpredis would hide, may end the
     // connection with no reply.
     RT_CHECK(replies <= shared_state.counters.commands);
-    const auto may_close = [](std::string_view name) {
-      return name.ends_with("SCAN") || name == "KEYS" || name == "MGET" || name == "EXEC" ||
+    bool is_in_transaction = false;
+    for (size_t index = 0; index < replies; index++) {
+      const std::string& earlier = commands.at(index).front();
+      if (is_word(earlier, "multi")) is_in_transaction = true;
+      if (is_word(earlier, "exec") || is_word(earlier, "discard")) is_in_transaction = false;
+    }
+    const auto may_close = [&](std::string_view name) {
+      if (name == "EXEC") return is_in_transaction;
+      return name.ends_with("SCAN") || name == "KEYS" || name == "MGET" ||
              (is_among(name, kMissingWithSilentErrors) &&
               absl::AsciiStrToUpper(std::string(name)) == name);
     };
@@ -178,8 +185,6 @@ void converse(std::string_view stream, size_t piece_bytes, Settings settings, Ra
     }
     const std::string& name = commands.at(replies).front();
     RT_CHECK(may_close(name));
-    const auto is_multi = [](const Words& words) { return is_word(words.front(), "multi"); };
-    RT_CHECK(name != "EXEC" || std::ranges::any_of(std::span(commands).first(replies), is_multi));
     // The gateway's word is not enough. Such a scan fails only with a call, or behind one.
     const bool is_plain = commands.at(replies) == Words{"SCAN", "0"} && !has_password;
     RT_CHECK(!is_plain || has_failed_a_call);
