@@ -104,6 +104,7 @@ ssize_t pwrite(int file, const void* bytes, size_t size, off_t offset) {
 
 // A read fails once for each file that has a companion named FILE.fails-once, and always at the
 // page N of a quarantined store that has a companion named FILE.bad-N, or at any if N is "all".
+// If N is "at-random", one read in five fails.
 ssize_t pread(int file, void* bytes, size_t size, off_t offset) {
   static const auto real = REAL(pread);
   std::string path(PATH_MAX, '\0');
@@ -119,7 +120,8 @@ ssize_t pread(int file, void* bytes, size_t size, off_t offset) {
     return access((path + ".bad-" + page).c_str(), F_OK) == 0;
   };
   if (path.ends_with(".lmdb") && (is_bad("all") || (is_direct && is_bad("past-the-cache")) ||
-                                  is_bad(std::to_string(offset / 4096)))) {
+                                  is_bad(std::to_string(offset / 4096)) ||
+                                  (is_bad("at-random") && arc4random_uniform(5) == 0))) {
     errno = EIO;
     return -1;
   }

@@ -9,6 +9,7 @@
 #include <array>
 #include <cerrno>
 #include <charconv>
+#include <memory>
 #include <system_error>
 
 #include <fmt/format.h>
@@ -77,7 +78,23 @@ bool File::is_deleted() const {
 
 Status File::read(uint64_t offset, size_t size, std::string& bytes) const {
   bytes.resize(size);
-  for (size_t done = 0; done < size;) {
+  return read_into(bytes.data(), offset, size, size);
+}
+
+Status File::read_aligned(uint64_t offset, size_t size, std::string& bytes) const {
+  struct alignas(kBlockBytes) Block {
+    char bytes[kBlockBytes];
+  };
+  const size_t count = (size + kBlockBytes - 1) / kBlockBytes;
+  const auto blocks = std::make_unique_for_overwrite<Block[]>(count);
+  char* aligned = reinterpret_cast<char*>(blocks.get());
+  Status status = read_into(aligned, offset, size, count * kBlockBytes);
+  if (status.ok()) bytes.assign(aligned, size);
+  return status;
+}
+
+Status File::read_into(char* bytes, uint64_t offset, size_t least, size_t size) const {
+  for (size_t done = 0; done < least;) {
     const ssize_t count =
         ::pread(descriptor_, &bytes[done], size - done, static_cast<off_t>(offset + done));
     if (count < 0 && errno == EINTR) continue;
@@ -216,10 +233,12 @@ Result<std::vector<uint32_t>> numbered_files(const Path& directory, std::string_
 
 namespace {
 
-Status read_samples_of(const Path& path) {
+// Sets `is_erratic` if some block could be read at one time and not at another.
+Status read_samples_of(const Path& path, bool& is_erratic) {
   const auto [opened, file] = File::open(path, O_RDONLY | O_DIRECT);
   if (!opened.ok()) return opened.may_pass ? opened : Status{};
   constexpr uint64_t kSamples = 16;
+  constexpr size_t kReads = 4 * kSamples;
   std::set<off_t> offsets;
   for (uint64_t sample = 0; sample < kSamples; sample++) {
     // A hole is read without the disk.
@@ -228,10 +247,19 @@ Status read_samples_of(const Path& path) {
     offsets.insert(std::max<off_t>(data, 0) / off_t{kBlockBytes} * off_t{kBlockBytes});
   }
   alignas(kBlockBytes) std::array<char, kBlockBytes> block{};
-  size_t failures = 0;
+  const size_t repeats = kReads / offsets.size();
+  size_t bad_blocks = 0;
   for (const off_t offset : offsets) {
-    if (::pread(file.descriptor(), block.data(), block.size(), offset) >= 0) continue;
-    if (++failures > offsets.size() / 2) return cannot("read", path, errno);
+    size_t failures = 0;
+    int error = 0;
+    for (size_t repeat = 0; repeat < repeats; repeat++) {
+      if (::pread(file.descriptor(), block.data(), block.size(), offset) >= 0) continue;
+      failures++;
+      error = errno;
+    }
+    if (failures == 0) continue;
+    is_erratic |= failures < repeats;
+    if (is_erratic || ++bad_blocks > offsets.size() / 2) return cannot("read", path, error);
   }
   return {};
 }
@@ -239,15 +267,17 @@ Status read_samples_of(const Path& path) {
 }  // namespace
 
 Status check_that_disk_reads(const Path& path) {
-  Status own = read_samples_of(path);
-  if (own.ok()) return own;
+  bool is_erratic = false;
+  Status own = read_samples_of(path, is_erratic);
+  if (own.ok() || is_erratic) return own;
   // One bad patch may cover a small file.
   const std::string suffix = path.extension();
   const auto [listed, numbers] = numbered_files(path.parent_path(), suffix);
   const size_t readable = std::ranges::count_if(numbers, [&](uint32_t number) {
-    return read_samples_of(path.parent_path() / fmt::format("{}{}", number, suffix)).ok();
+    return read_samples_of(path.parent_path() / fmt::format("{}{}", number, suffix), is_erratic)
+        .ok();
   });
-  return 2 * readable > numbers.size() ? Status{} : own;
+  return !is_erratic && 2 * readable > numbers.size() ? Status{} : own;
 }
 
 }  // namespace roamtree::store

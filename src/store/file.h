@@ -45,6 +45,8 @@ class File {
 
   // Returns kDamaged if `size` bytes cannot be read.
   Status read(uint64_t offset, size_t size, std::string& bytes) const;
+  // The same for a file that was opened with O_DIRECT. `offset` is a multiple of kBlockBytes.
+  Status read_aligned(uint64_t offset, size_t size, std::string& bytes) const;
   // From now on, the offset of each block that the disk fails to read is added to `blocks`.
   void note_failed_reads_in(std::set<uint64_t>& blocks) { failed_reads_ = &blocks; }
   Status write(uint64_t offset, std::string_view bytes) const;
@@ -61,6 +63,9 @@ class File {
   Status settle() const;
 
  private:
+  // Asks for `size` bytes, and fails unless it gets `least`.
+  Status read_into(char* bytes, uint64_t offset, size_t least, size_t size) const;
+
   int descriptor_ = -1;
   Path path_;
   std::set<uint64_t>* failed_reads_ = nullptr;
@@ -70,7 +75,8 @@ class File {
 inline constexpr int kReadAttempts = 3;
 
 // Tells a disk that is failing from one with a bad sector. It reads a few blocks from all over the
-// file, past the page cache, and returns kFatal if most of them fail.
+// file, past the page cache, and returns kFatal if most of them fail, or if one fails only at
+// times.
 Status check_that_disk_reads(const Path& path);
 
 // Syncs a file, and returns all that is durably in it.

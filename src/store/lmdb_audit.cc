@@ -360,9 +360,14 @@ class Audit {
   Run run_;
 };
 
-auto reader_of(const File& file) {
-  return [&file](uint64_t offset, size_t size, std::string& bytes) {
-    return file.read(offset, size, bytes).ok();
+// Each read is repeated by itself. If only the whole audit were, a disk that fails a few reads at
+// random would fail every audit, each time at another place.
+auto reader_of(const File& file, decltype(&File::read) read = &File::read) {
+  return [&file, read](uint64_t offset, size_t size, std::string& bytes) {
+    for (int attempt = 0; attempt < kReadAttempts; attempt++) {
+      if ((file.*read)(offset, size, bytes).ok()) return true;
+    }
+    return false;
   };
 }
 
@@ -380,18 +385,9 @@ std::string_view audit_below(const std::string& end, const File& file, VisitEntr
 std::string_view audit_entries(const std::vector<std::string>& keys, const File& file,
                                VisitEntry visit, uint64_t& bytes_read) {
   // O_DIRECT takes only aligned memory. Every read begins at a page.
-  struct alignas(kMinPageBytes) Block {
-    char bytes[kMinPageBytes];
-  };
-  std::vector<Block> blocks;
   const auto read_blocks = [&](uint64_t offset, size_t size, std::string& bytes) {
-    blocks.resize((size + sizeof(Block) - 1) / sizeof(Block));
-    const size_t whole = blocks.size() * sizeof(Block);
-    bytes_read += whole;
-    const ssize_t count = TEMP_FAILURE_RETRY(
-        ::pread(file.descriptor(), blocks.data(), whole, static_cast<off_t>(offset)));
-    bytes.assign(reinterpret_cast<const char*>(blocks.data()), size);
-    return count >= static_cast<ssize_t>(size);
+    bytes_read += (size + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
+    return reader_of(file, &File::read_aligned)(offset, size, bytes);
   };
   return Audit(file, read_blocks).of_entries(keys, visit);
 }
