@@ -16,6 +16,8 @@ constexpr int kPollLife = 3;
 // A poll lasts at least this many ticks, in which a server that has only just started will have
 // greeted the others.
 constexpr int kLeastTicks = 3;
+// So many must have lost their disks before a repeated `init` could miss their cluster.
+constexpr size_t kFewestNamed = balance::kUsualReplicas;
 
 pb::Verdict verdict(pb::Verdict::Kind kind, std::string reason = "") {
   pb::Verdict made;
@@ -55,6 +57,14 @@ std::string found_in_a_cluster(const std::string& address) {
       address);
 }
 
+std::string names_too_few(const std::string& address) {
+  return fmt::format(
+      "The --join of {} leads to fewer than three servers, so it may have lost the disk of a "
+      "cluster that exists; add that cluster's servers to it or, for a new cluster, all the new "
+      "ones.",
+      address);
+}
+
 }  // namespace
 
 Founding::Founding(const ControlSettings& settings, const Clock& clock, Random& random,
@@ -88,6 +98,8 @@ pb::Verdict Founding::request(const pb::InitRequest& request) {
   if (!poll_ || poll_->replicas != replicas) {
     poll_ = Poll{.nonce = random_.next(), .began = clock_.now(), .replicas = replicas};
     poll_->free[settings_.address] = settings_.self();
+    poll_->named = {request.servers().begin(), request.servers().end()};
+    poll_->joins[settings_.address] = gossip_.join();
     add_participants(gossip_.join());
     add_participants(request.servers());
     add_participants(identity_.founders(), /*are_earlier_founders=*/true);
@@ -129,12 +141,15 @@ void Founding::receive(PeerId from, const pb::RollAnswer& answer) {
     return gossip_.catch_up(from, /*version=*/1);
   }
   participant->second.answered = true;
+  participant->second.reached.insert(answer.server().address());
+  poll_->joins[answer.server().address()] = {answer.join().begin(), answer.join().end()};
   poll_->free[answer.server().address()] = answer.server();
   participant->second.founders_stored = std::ranges::count_if(
       answer.founders(), [&](const std::string& address) { return poll_->free.contains(address); });
   add_participants(answer.join());
   add_participants(answer.heard());
   add_participants(answer.founders(), /*are_earlier_founders=*/true);
+  participant->second.may_redial = answer.dialled() != answer.server().address();
 }
 
 void Founding::tick() {
@@ -152,8 +167,10 @@ void Founding::tick() {
   }
   // With too few machines, ask everybody again: a server that has answered may since have heard
   // from more.
-  const bool too_few = count_machines() < poll_->replicas;
-  for (const auto& [address, participant] : poll_->participants) {
+  const bool too_few = count_machines() < poll_->replicas || !find_unvouched().empty();
+  for (auto& [address, participant] : poll_->participants) {
+    if (too_few && std::exchange(participant.may_redial, false))
+      transport_.hang_up(server_id(address));
     if (!participant.answered || too_few) ask(address, /*with_founders=*/false);
   }
 }
@@ -184,6 +201,35 @@ int Founding::count_machines() const {
   return static_cast<int>(machines.size());
 }
 
+void Founding::add_servers_at(const std::vector<std::string>& addresses,
+                              std::vector<std::string>& servers) const {
+  const auto add = [&](const std::string& server) {
+    if (servers.size() < kFewestNamed && std::ranges::count(servers, server) == 0) {
+      servers.push_back(server);
+    }
+  };
+  for (const std::string& address : addresses) {
+    if (servers.size() == kFewestNamed) return;
+    if (address == settings_.address) add(address);
+    const auto found = poll_->participants.find(address);
+    if (found != poll_->participants.end()) std::ranges::for_each(found->second.reached, add);
+  }
+}
+
+std::string Founding::find_unvouched() const {
+  std::vector<std::string> servers;
+  add_servers_at(poll_->named, servers);
+  if (servers.size() == kFewestNamed) return "";
+  for (const auto& [founder, join] : poll_->joins) {
+    servers = {founder};
+    for (size_t next = 0; next < servers.size(); next++) {
+      add_servers_at(poll_->joins.at(servers[next]), servers);
+    }
+    if (servers.size() < kFewestNamed) return servers.back();
+  }
+  return "";
+}
+
 pb::Verdict Founding::evaluate() const {
   if (!poll_->taken.empty()) {
     // The cluster may be one that a rival coordinator has just founded, and that this server is
@@ -205,6 +251,9 @@ pb::Verdict Founding::evaluate() const {
         fmt::format("A cluster needs servers on {} machines, and these are on {}; "
                     "start more with --join, or tell them apart with --machine.",
                     poll_->replicas == balance::kUsualReplicas ? "three" : "five", machines));
+  }
+  if (const std::string founder = find_unvouched(); !founder.empty()) {
+    return verdict(is_early ? pb::Verdict::PENDING : pb::Verdict::REFUSED, names_too_few(founder));
   }
   for (const auto& [address, server] : poll_->free) {
     if (poll_->replicas > balance::kUsualReplicas && server.feature_level() < raw(kFiveReplicas)) {

@@ -75,12 +75,16 @@ class ControlPlaneTest : public testing::Test {
     machine.disk.reset();
   }
 
-  // Each joins the first of them. Returns their addresses.
+  // The first joins the first three, and each other only the first. Returns their addresses.
   Addresses start_servers(size_t count) {
     Addresses started;
     const std::string first = address_of(machines.size());
+    Addresses seeds;
+    while (seeds.size() < std::min<size_t>(count, 3)) {
+      seeds.push_back(address_of(machines.size() + seeds.size()));
+    }
     while (started.size() < count) {
-      start(add({first}));
+      start(add(started.empty() ? seeds : Addresses{first}));
       started.push_back(machines.back().host.address());
     }
     return started;
@@ -166,8 +170,29 @@ TEST_F(ControlPlaneTest, InitNeedsThreeMachines) {
   EXPECT_FALSE(machines[0].drive.identity);
 }
 
+TEST_F(ControlPlaneTest, InitFoundsNoSecondClusterOnAnEmptiedServerThatJoinsOnlyItself) {
+  for (size_t index = 0; index < 3; index++) {
+    start(add({address_of(0)}));
+    cluster.push_back(address_of(index));
+  }
+  ASSERT_EQ(init(cluster).outcome, Outcome::kDone);
+  for (Machine& machine : machines) kill(machine);
+  machines[0].drive = {};
+  start(machines[0]);
+  start(add({cluster[0]}));
+  start(add({cluster[0]}));
+
+  EXPECT_THAT(init(cluster).message, HasSubstr("does not answer"));
+  for (const Addresses& named : {Addresses{cluster[0]}, Addresses{address_of(3), address_of(4)}}) {
+    EXPECT_THAT(init(named).message, HasSubstr("--join of " + cluster[0] + " leads to fewer"));
+  }
+  EXPECT_EQ(cluster_of(0), 0);
+}
+
 TEST_F(ControlPlaneTest, InitWaitsAMomentForServersThatAreStarting) {
-  cluster = start_servers(2);
+  cluster = {address_of(0), address_of(1), address_of(2)};
+  start(add(cluster));
+  start(add({cluster[0]}));
   Operator& asker = new_operator({cluster[1]});
   asker.admin.init(asker.done());
   world.scheduler.run_for(1s);
