@@ -102,3 +102,31 @@ def test_reads_that_fail_for_a_while_cost_no_replica(new_fleet):
         end_failures(server)
     fleet.await_health()
     assert fleet("get", "seat", *PATIENTLY).stdout == "alice\n"
+
+
+def test_reads_that_fail_at_random_cost_no_replica(new_fleet):
+    fleet = new_fleet(3)
+    server = fleet.servers[0]
+    for store in list(server.disk.glob("nodes/*.lmdb")):
+        store.with_suffix(".lmdb.bad-at-random").touch()
+    for _ in range(5):
+        fleet("verify", *PATIENTLY)
+        assert "is damaged" not in server.log()
+
+
+def test_verify_finds_and_mends_damage_to_the_log(new_fleet):
+    fleet = new_fleet(3)
+    fleet("put", "seat", "sold to alice", *PATIENTLY)
+    fleet("put", "later", "write", *PATIENTLY)
+    fleet("verify", *PATIENTLY)
+    for server in fleet.servers:
+        for segment in server.disk.glob("log/*.segment"):
+            with segment.open("r+b") as file:
+                for row in re.finditer(b"sold to alice", file.read()):
+                    file.seek(row.start())
+                    file.write(b"#")
+        fleet("verify", *PATIENTLY)
+    fleet.kill(*fleet.servers)
+    for server in fleet.servers:
+        server.start()
+    assert fleet("get", "seat", *PATIENTLY).stdout == "sold to alice\n"

@@ -19,7 +19,8 @@ struct Soundness {
   bool votes = false;
   // Its disk holds what was committed a moment ago.
   bool is_in_step = false;
-  // It has read its whole node store since it was opened, and still can.
+  // It has read its whole node store since it was opened or refilled, and still can. No damage to
+  // its log is known.
   bool has_read_store = false;
 
   bool holds() const { return has_recovered && is_led && votes && is_in_step && has_read_store; }

@@ -101,7 +101,8 @@ pb::AuditAnswer ReplicaReconciler::audit(const pb::AuditQuery& query) {
   if (query.has_read_within_ms()) {
     const Instant since = clock_.now() - query.read_within_ms() * 1ms;
     replica->read_store(since);
-    answer.set_is_sound(replica->has_read_store(since) && replica->soundness().holds());
+    answer.set_is_sound(host_.read_log(since) && replica->has_read_store(since) &&
+                        replica->soundness().holds());
     answer.set_bytes_read(host_.bytes_scrubbed_at_full_speed());
     return answer;
   }

@@ -44,6 +44,8 @@ struct Context {
   // The rate limiter that all outgoing snapshots share: the earliest time at which more nodes may
   // be sent.
   Instant next_snapshot_send_at{};
+  // The LogScrubber has found damage, and has not yet seen that it is mended.
+  bool log_is_damaged = false;
 };
 
 }  // namespace roamtree::replica

@@ -348,6 +348,7 @@ Instant Host::flush() {
       context_.transport.cluster() != 0 && has_started() && !quarantined_.is_busy();
   Instant deadline = retry_for_room(now);
   deadline = std::min(deadline, scrubber_.run(open_, now));
+  deadline = std::min(deadline, log_scrubber_.run(open_, now));
   deadline = std::min(deadline, checkpoint_scheduler_.run(open_, may_release_log, now));
   if (!std::exchange(had_head_start_, false)) {
     deadline = std::min(deadline, flush_log(now));

@@ -22,6 +22,7 @@
 
 #include "replica/checkpoint_scheduler.h"
 #include "replica/context.h"
+#include "replica/log_scrubber.h"
 #include "replica/quarantined_replicas.h"
 #include "replica/replica.h"
 #include "replica/restart_token.h"
@@ -100,7 +101,11 @@ class Host {
   const store::Log& log() const { return context_.log; }
   const QuarantinedReplicas& quarantined() const { return quarantined_; }
   uint64_t bytes_scrubbed() const { return scrubber_.bytes_read(); }
-  uint64_t bytes_scrubbed_at_full_speed() const { return scrubber_.bytes_read_at_full_speed(); }
+  uint64_t bytes_scrubbed_at_full_speed() const {
+    return scrubber_.bytes_read_at_full_speed() + log_scrubber_.bytes_read();
+  }
+  // As LogScrubber::read.
+  bool read_log(Instant since) { return log_scrubber_.read(since); }
   Duration scrub_age(GroupId group) const { return scrubber_.age_of(group, context_.clock.now()); }
   // How many replicas have gone into quarantine since the start.
   uint64_t replicas_lost() const { return replicas_lost_; }
@@ -156,6 +161,7 @@ class Host {
   std::vector<GroupId> cold_;
   CheckpointScheduler checkpoint_scheduler_{context_};
   Scrubber scrubber_{context_};
+  LogScrubber log_scrubber_{context_};
   QuarantinedReplicas quarantined_{disk_.quarantine(),
                                    [this](const store::Status& status) { fail_if_fatal(status); }};
   uint64_t replicas_lost_ = 0;

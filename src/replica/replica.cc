@@ -40,6 +40,7 @@ Replica::Replica(Context& context, GroupId group, Origin origin)
       applied_(origin.checkpoint.raft.last.index) {
   is_warm_ = (origin.was_warm || context.settings.trust_disk) && raft_.is_established();
   if (store_->was_read_whole_at_open()) store_read_at_ = opened_at_;
+  is_refilling_ = is_empty() && !hint_.may_found;
   halt_if_forked();
   note_checkpoint(applied_, origin.checkpoint.stored_bytes, origin.checkpoint.cluster != 0);
   machine_ = context_.make_machine(*this, origin.checkpoint.machine);
@@ -80,6 +81,12 @@ Soundness Replica::soundness() const {
                    raft_.snapshot_info(raft_.commit_index()).membership.is_voter(self),
           .is_in_step = raft_.is_in_step(context_.clock.now()),
           .has_read_store = has_read_store()};
+}
+
+// With no leader a refill cannot end, and a rescue must not wait for that.
+bool Replica::has_read_store(Instant since) const {
+  return store_read_at_ >= since && !context_.log_is_damaged &&
+         !(is_refilling_ && raft_.has_leader());
 }
 
 bool Replica::is_keeping_up() const {
@@ -155,6 +162,20 @@ void Replica::apply(Instant now) {
   if (leads()) poll(now);
   if (can_apply()) apply_committed();
   if (is_healthy()) recovered_at_ = std::min(recovered_at_.value_or(last_index()), last_index());
+  if (is_refilling_) store_refill(now);
+}
+
+// A small group is refilled from its leader's entries, which only a checkpoint puts in the store.
+void Replica::store_refill(Instant now) {
+  if (!refill_end_ && is_healthy() && raft_.is_in_step(now)) refill_end_ = raft_.commit_index();
+  if (refill_end_ && applied_ >= *refill_end_) checkpoint_due_ = std::min(checkpoint_due_, now);
+}
+
+void Replica::note_filled() {
+  is_refilling_ = false;
+  refill_end_.reset();
+  store_read_at_.reset();
+  filled_at_ = context_.clock.now();
 }
 
 bool Replica::can_report_syncs() const {
@@ -310,6 +331,7 @@ void Replica::finish_installation() {
   spdlog::info("Group {} installed a snapshot of {} nodes, up to entry {}.", raw(group_),
                checkpoint.node_totals.node_count, raw(checkpoint.raft.last.index));
   snapshots_.installed();
+  note_filled();
   machine_.reset();
   pager_.reset(checkpoint.node_totals);
   raft_.install_snapshot(checkpoint.raft);
@@ -372,6 +394,7 @@ void Replica::store_checkpoint() {
 void Replica::note_checkpoint(LogIndex checkpoint, uint64_t stored_bytes, bool named) {
   checkpointed_ = checkpoint;
   stored_bytes_ = stored_bytes;
+  if (refill_end_ && checkpoint >= *refill_end_) note_filled();
   log_.checkpointed(checkpoint);
   snapshots_.checkpointed(stored_bytes, pager_.node_count());
   // The age is random, so that groups which began together do not go on checkpointing together.

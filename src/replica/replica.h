@@ -123,7 +123,8 @@ class Replica {
   // As far as the replica itself can tell.
   Soundness soundness() const;
   // Whether a pass over the whole node store, begun no earlier than this, has found no damage.
-  bool has_read_store(Instant since = Instant::min()) const { return store_read_at_ >= since; }
+  // That pass must cover what the replica was refilled with, and no damage to the log be known.
+  bool has_read_store(Instant since = Instant::min()) const;
   // Has the scrub make such a pass at full speed, unless it has.
   void read_store(Instant since) { read_wanted_since_ = std::max(read_wanted_since_, since); }
   bool deserves_token() const { return raft_.deserves_token(); }
@@ -196,9 +197,11 @@ class Replica {
   // Checks about `bytes` more of the store. Damage is reported in `error`, and `done` is then never
   // called.
   void scrub(size_t bytes, store::Done<store::ScrubStep> done);
-  bool must_read_store() const { return !has_read_store(read_wanted_since_); }
+  bool must_read_store() const { return store_read_at_ < read_wanted_since_; }
   // Takes the time at which a complete pass began, or nothing if the store cannot be read now.
-  void note_store_read(std::optional<Instant> began) { store_read_at_ = began; }
+  void note_store_read(std::optional<Instant> began) {
+    store_read_at_ = began >= filled_at_ ? began : std::nullopt;
+  }
   void release_unused_room() { store_->release_unused(context_.room.is_short()); }
 
   // ---- For the CheckpointScheduler, after `flush` ----
@@ -248,6 +251,8 @@ class Replica {
   void note_checkpoint(LogIndex checkpoint, uint64_t stored_bytes, bool named);
   void begin_installation(Instant now);
   void finish_installation();
+  void store_refill(Instant now);
+  void note_filled();
   LogIndex oldest_needed(Instant now) const;
 
   Context& context_;
@@ -280,6 +285,12 @@ class Replica {
   Instant had_leader_at_ = opened_at_;
   std::optional<Instant> store_read_at_;
   Instant read_wanted_since_ = Instant::min();
+  // The replica began empty in a group that has a past, and its store does not hold that past yet.
+  bool is_refilling_ = false;
+  // The end of that past, once the replica has caught up from entries alone.
+  std::optional<LogIndex> refill_end_;
+  // A pass that began earlier says nothing of what the store holds now.
+  Instant filled_at_ = Instant::min();
 
   LogIndex checkpointed_{};
   uint64_t stored_bytes_ = 0;

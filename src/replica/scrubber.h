@@ -3,8 +3,9 @@
 // But somebody waits for a store's first pass (base/soundness.h), and for one that `verify` has
 // asked for. Those go first, and at full speed.
 //
-// The shared log is not scrubbed. All that is needed of it is also in memory, so records that have
-// stayed in place for a whole pass are written again instead, which repairs any damage to them.
+// The shared log is read only for `verify` (log_scrubber.h). All that is needed of it is also in
+// memory, so records that have stayed in place for a whole pass are written again instead, which
+// repairs any damage to them.
 //
 // It also has each store give the room of deleted data back to the file system.
 #pragma once

@@ -81,6 +81,18 @@ void DirectLogFiles::write(FileId file, uint64_t offset, std::string bytes, bool
   }
 }
 
+void DirectLogFiles::read_back(FileId file, uint64_t offset, size_t size,
+                               Done<Result<std::string>> done) {
+  auto work = [path = path_of(file), offset, size]() -> Result<std::string> {
+    auto [status, segment] = File::open(path, O_RDONLY | O_DIRECT);
+    std::string bytes;
+    if (status.ok()) status = segment.read_aligned(offset, size, bytes);
+    if (!status.ok()) return status;
+    return bytes;
+  };
+  preparer_.run(completion_queue_.make_task(std::move(work), std::move(done)));
+}
+
 void DirectLogFiles::reserve(FileId file, uint64_t size, Done<Result<uint64_t>> done) {
   kept_.release(path_of(file));
   preparer_.run(

@@ -32,6 +32,8 @@ class DirectLogFiles final : public LogFiles {
   Status cut(FileId file, uint64_t size) override;
   void write(FileId file, uint64_t offset, std::string bytes, bool sync,
              Done<Status> done) override;
+  void read_back(FileId file, uint64_t offset, size_t size,
+                 Done<Result<std::string>> done) override;
   void reserve(FileId file, uint64_t size, Done<Result<uint64_t>> done) override;
   uint64_t held_bytes() const override { return held_bytes_; }
   void remove(FileId file, Done<Status> done) override;

@@ -56,6 +56,9 @@ class LogFiles {
   // Only a write that would extend the file may return kNoRoom.
   virtual void write(FileId file, uint64_t offset, std::string bytes, bool sync,
                      Done<Status> done) = 0;
+  // Reads durable bytes past any cache. Delays no write, and may overlap any other call.
+  virtual void read_back(FileId file, uint64_t offset, size_t size,
+                         Done<Result<std::string>> done) = 0;
   // Creates the file if it must, and durably extends it with zeros to `size`. Delays no write.
   // On a full disk it uses the room that is held, and may then discard what the file had in it and
   // make it larger than `size`. Returns its size, or kNoRoom.

@@ -23,7 +23,7 @@ Status Log::recover(const Replay& replay, const Visit& beyond_hole,
     failed_ = true;
     return found.status;
   }
-  released_ = safely_released_ = LogPosition{found.value.released};
+  released_ = safely_released_ = durably_released_ = LogPosition{found.value.released};
   durable_ = gathering_at_ = LogPosition{found.value.end};
   durable_checksum_ = last_checksum_ = found.value.last_checksum;
   segments_.adopt(found.value.live, found.value.free);
@@ -53,6 +53,26 @@ void Log::release_before(LogPosition oldest) {
   RT_CHECK(oldest <= gathering_at_);
   released_ = std::max(released_, oldest);
   if (gathering_.empty()) safely_released_ = released_;
+}
+
+void Log::check(LogPosition from, Done<Checked> done) {
+  // The checksums are computed on the loop's thread.
+  constexpr uint64_t kMostBytes = 256 << 10;
+  const Segments::Extent extent =
+      segments_.find(raw(from), std::min(kMostBytes, raw(durable_) - raw(from)));
+  auto judge = [this, begin = raw(from), end = raw(from) + extent.bytes,
+                done = std::move(done)](const Result<std::string>& read) mutable {
+    const auto is_intact = [&](uint64_t position) {
+      const std::optional<BlockHeader> header =
+          decode_block(std::string_view(read.value).substr(position - begin, kBlockBytes));
+      return header && header->position == position;
+    };
+    // A file that was released meanwhile may have been reused.
+    uint64_t position = std::max(begin, raw(durably_released_));
+    while (position < end && read.ok() && is_intact(position)) position += kBlockBytes;
+    done({LogPosition{end}, position >= end});
+  };
+  files_.read_back(extent.file, extent.offset, extent.bytes, lifetime_.guard(std::move(judge)));
 }
 
 void Log::write_batch() {
@@ -96,6 +116,7 @@ void Log::batch_written(const Status& status) {
   if (failed_) return;
   durable_ = gathering_at_;
   durable_checksum_ = last_checksum_;
+  durably_released_ = in_flight_release_;
   in_flight_bytes_ = 0;
   // Only now that the release is on the disk can recovery tell a reused segment from a lost one.
   segments_.release_before(raw(in_flight_release_));

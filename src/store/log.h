@@ -79,6 +79,17 @@ class Log {
   // reused. They may still be replayed. Whatever replaces them must be durable, or appended
   // already: the release is written only after that has become durable.
   void release_before(LogPosition oldest);
+  LogPosition released() const { return released_; }
+  // The last release that a durable batch states. A start would replay from here.
+  LogPosition durably_released() const { return durably_released_; }
+
+  struct Checked {
+    LogPosition end{};
+    bool is_intact = false;
+  };
+  // Reads some blocks back from the disk, and checks those that are still needed. `from` is at
+  // least `durably_released`, and below `durable`.
+  void check(LogPosition from, Done<Checked> done);
 
   // Disk space taken from the last release to the end. A batch takes at least kBlockBytes.
   uint64_t size_bytes() const { return bytes_since(released_); }
@@ -104,6 +115,7 @@ class Log {
   LogPosition released_{};
   // The part of `released_` that depends on no record which is still gathering.
   LogPosition safely_released_{};
+  LogPosition durably_released_{};
   uint64_t durable_checksum_ = 0;
   uint64_t last_checksum_ = 0;
   uint64_t in_flight_bytes_ = 0;

@@ -46,6 +46,14 @@ Segments::Place Segments::place(uint64_t position, uint64_t bytes) {
   return place;
 }
 
+Segments::Extent Segments::find(uint64_t position, uint64_t bytes) const {
+  const auto next = std::ranges::upper_bound(live_, position, {}, &Segment::start);
+  if (next != live_.end()) bytes = std::min(bytes, next->start - position);
+  // The log began with a hole, whose file is gone.
+  if (next == live_.begin()) return {next_file_, 0, bytes};
+  return {std::prev(next)->file, position - std::prev(next)->start, bytes};
+}
+
 void Segments::retry() {
   if (std::exchange(lacks_room_, false)) prepare_spare();
 }

@@ -52,6 +52,14 @@ class Segments {
   Place place(uint64_t position, uint64_t bytes);
   // The disk had no room for the last batch that was placed, and nothing of it was written.
   void take_back(const Place& place) { live_.back().file_bytes -= place.growth_bytes; }
+  // Where some written bytes of the log are.
+  struct Extent {
+    FileId file;
+    uint64_t offset;
+    uint64_t bytes;
+  };
+  // Finds as many of the bytes from `position` on as lie in one file. They must not be released.
+  Extent find(uint64_t position, uint64_t bytes) const;
   bool lacks_room() const { return lacks_room_; }
   void retry();
   // How much can be written from `position` on, in files that have their room already.

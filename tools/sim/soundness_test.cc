@@ -62,6 +62,63 @@ TEST(SoundReplicas, OneThatHasNotReadItsStoreServesButNobodyReliesOnIt) {
   site.put("seat", "alice");
 }
 
+// The parameter says whether the leader sends a snapshot, or still has all the entries.
+class RefilledReplica : public testing::TestWithParam<bool> {};
+
+TEST_P(RefilledReplica, IsNotSoundUntilItHasReadWhatItWasSent) {
+  ClusterSettings settings = Site::settings_for(/*seed=*/1, GetParam() ? Duration(500ms) : 1h);
+  settings.server.replica.tail_bytes = 0;
+  Site site(settings);
+  site.fill(200);
+  SimulatedServer& refilled = site.servers[0];
+  refilled.kill();
+  refilled.drive = {};
+  refilled.set_disk_behaviour({.scrubs_hang = true});
+  refilled.start();
+  site.cluster.wait(10s);
+  ASSERT_TRUE(refilled.has_caught_up(kFirstGroup));
+  EXPECT_FALSE(refilled.process().replicas().find(kFirstGroup)->soundness().holds());
+  EXPECT_FALSE(site.cluster.status().healthy());
+
+  DamagedSite::rot(refilled, "k100");
+  refilled.set_disk_behaviour({});
+  ASSERT_EQ(site.cluster.wait_until_healthy(), "");
+  EXPECT_EQ(refilled.process().replicas().replicas_lost(), 1);
+  site.expect_every_row();
+}
+
+INSTANTIATE_TEST_SUITE_P(BySnapshot, RefilledReplica, testing::Bool());
+
+TEST(SoundReplicas, VerifyMendsEachDamagedLog) {
+  for (const bool is_unreadable : {false, true}) {
+    Site site(/*seed=*/1, /*checkpoint_age=*/1h);
+    site.put("seat", "sold to alice");
+    site.fill(3);
+    for (SimulatedServer& server : site.servers) {
+      for (auto& [id, file] : server.drive.log) {
+        const size_t offset = file.durable.find("sold to alice");
+        if (offset == std::string::npos) continue;
+        if (is_unreadable) file.unreadable.insert(offset - offset % store::kBlockBytes);
+        file.durable[offset] = '#';
+      }
+      ASSERT_EQ(site.cluster.verify(), "");
+    }
+    for (SimulatedServer& server : site.servers) server.cut_power();
+    site.start_all();
+    site.expect_every_row();
+  }
+}
+
+TEST(SoundReplicas, NoneIsSoundWhileItsLogCannotBeReadBack) {
+  Site site;
+  site.servers[0].drive.passing_read_errors = UINT64_MAX;
+  EXPECT_NE(site.cluster.verify(), "");
+  EXPECT_FALSE(site.cluster.status().healthy());
+  site.put("seat", "alice");
+  site.servers[0].drive.passing_read_errors = 0;
+  site.expect_every_row();
+}
+
 TEST(SoundReplicas, AServerThatIsReadyHasItsVoteBack) {
   Site site;
   site.cluster.world().fabric.conditions().most_delay = 5ms;

@@ -66,6 +66,19 @@ class SimulatedLogFiles final : public LogFiles {
     });
   }
 
+  void read_back(FileId file, uint64_t offset, size_t size,
+                 Done<Result<std::string>> done) override {
+    device_.run([=, this, done = std::move(done)]() mutable {
+      const auto found = files_.find(file);
+      Result<std::string> bytes = Status{Status::kDamaged, "The simulated file is too short."};
+      if (found != files_.end()) {
+        found->second.sync();
+        if (offset + size <= found->second.durable.size()) bytes = read(file, offset, size);
+      }
+      return report(std::move(done), std::move(bytes));
+    });
+  }
+
   void reserve(FileId file, uint64_t size, Done<Result<uint64_t>> done) override {
     device_.run([=, this, done = std::move(done)]() mutable {
       std::string& bytes = files_[file].durable;
