@@ -11,7 +11,9 @@ If those fail too, and so do most of the other stores, the disk is at fault, and
 
 **An attempt that failed.** At first only the one file was sampled. A tester of the fix showed that one bad patch covers a small store, which was then never rebuilt, and ended its server at every start (`test_the_only_store_that_cannot_be_read_is_rebuilt`).
 
-**What is left.** That tester also showed that a disk which fails only some of its reads, at random, can still be taken for damaged.
-A copy for another server, and LMDB's own part of a commit, cannot be repeated. They check the disk once, so a fault that ends between their failure and that check still costs that one replica.
+**Reads that fail at random.** That tester also failed one read in five. Only a whole step was repeated, and it failed each time at another place, while most samples passed.
+Now each read of an audit is tried three times by itself, which hides a low rate. And the samples are read 64 times in all: a block that fails only at times blames the disk, which shows a high rate (`test_reads_that_fail_at_random_cost_no_replica`).
+
+**What is left.** A copy for another server, and LMDB's own part of a commit, cannot be repeated. They check the disk once, so a fault that ends between their failure and that check still costs that one replica.
 
 **Tests.** `test_reads_that_fail_for_a_while_cost_no_replica`, and the end of `test_verify_has_every_replica_read_its_disk` for a bad sector.

@@ -35,7 +35,7 @@ The refusal used to advise emptying the directory of the server that it named, w
 
 **Cost.** A new cluster cannot be founded on a lost machine's address while the old one lists it.
 
-**Still open.** An `init` that ends before the first call has come, or while the cluster is down or cut off, founds a second cluster if no `join` names a server of the first.
+**That left [J6](J6-init-on-an-emptied-server.md):** an `init` that ended before the first call had come, or while the cluster was down or cut off.
 
 **Tests.** `test_a_first_server_with_a_new_disk_founds_no_second_cluster`. `test_a_new_cluster_on_a_lost_machines_address_stays_apart` demanded that `init` succeed on the called server.
 It now demands the refusal, that none of the spare servers has joined, and as before that the two clusters stay apart, once the spare has another address.

@@ -62,6 +62,12 @@ def test_a_lookup_that_takes_as_long_as_a_dial_may_is_not_wasted(run_with_dns):
         "$roamtree" get seat --cluster all.test:7400 --timeout 20""") == "ann\n"
 
 
+def test_a_cluster_is_founded_through_one_name_for_all_its_servers(run_with_dns):
+    by_name = CLUSTER.replace("127.0.1.1:7400,127.0.1.2:7400,127.0.1.3:7400", "all.test:7400")
+    assert run_with_dns("bash", "-ec", by_name + """
+        "$roamtree" get seat --cluster all.test:7400 --timeout 20""") == "ann\n"
+
+
 @pytest.mark.parametrize("signal", ["KILL", "STOP"])
 def test_a_name_of_several_servers_serves_with_any_of_them_down(run_with_dns, signal):
     assert run_with_dns("bash", "-ec", CLUSTER + f"""
