@@ -22,8 +22,6 @@ bool awaits_an_anchor(const replica::Replica& replica, const net::Transport& tra
          });
 }
 
-// From this level, founders keep their addresses on their disks along with the first directory.
-constexpr FeatureLevel kKeptFounders{7};
 // A leader that keeps losing its group waits up to 2^4 times the usual timeout for it.
 constexpr int kMostDoublings = 4;
 // A disk that is too slow for an election takes so long over these that its server reports it.
@@ -70,7 +68,8 @@ ReplicaReconciler::ReplicaReconciler(const ControlSettings& settings, const Cloc
       self_(server_id(settings.address)) {}
 
 void ReplicaReconciler::tick(bool directory_is_current) {
-  if (version_ != directory_.get().version()) create_replicas();
+  const bool is_first_current = directory_is_current && !std::exchange(has_been_current_, true);
+  if (is_first_current || version_ != directory_.get().version()) create_replicas();
   const auto are_apart = [&](PeerId one, PeerId other) {
     return !domains_.contains(one) || !domains_.contains(other) ||
            domains_.at(one) != domains_.at(other);
@@ -143,11 +142,13 @@ void ReplicaReconciler::create_replicas() {
   host_.forget_vanished();
 }
 
-// The first two groups serve before any directory says that they are founded. So a disk that is not
-// a founder's may stand where their writes were.
+// An empty replica may stand where a group's rows were, and the directory may be from before those.
+// So this disk must be known to have been here before the group could hold any. A founder's was. So
+// was one whose directory the planner has confirmed, except for the first two groups, which serve
+// before any directory says that they are founded.
 bool ReplicaReconciler::may_found(const pb::Directory::Group& group) const {
-  return !group.founded() && (GroupId{group.id()} > kFirstGroup || !identity_.founders().empty() ||
-                              directory_.get().feature_level() < raw(kKeptFounders));
+  return !group.founded() && (!identity_.founders().empty() ||
+                              (has_been_current_ && GroupId{group.id()} > kFirstGroup));
 }
 
 // If this server is slow, transfers the group's leadership to a much faster member, and returns

@@ -65,6 +65,8 @@ class ReplicaReconciler {
   const PeerId self_;
   // The version of the directory that `assignments_` was drawn from.
   uint64_t version_ = 0;
+  // The planner has confirmed some directory of this process.
+  bool has_been_current_ = false;
   balance::FailureDomains domains_;
   std::map<GroupId, Assignment> assignments_;
 };

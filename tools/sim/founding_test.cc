@@ -39,8 +39,14 @@ TEST(Founders, ANewGroupIsGivenNothingUntilAnyOneOfThemCouldBeLost) {
   EXPECT_EQ(cluster.data_groups().size(), groups);
 }
 
-TEST(Founders, EmptyDisksDoNotFoundTheTreeAgainWithOneThatMissedTheFirstElection) {
-  Cluster cluster({.servers = 3});
+using FoundersOfLevel = testing::TestWithParam<FeatureLevel>;
+INSTANTIATE_TEST_SUITE_P(HeldBackOrNot, FoundersOfLevel,
+                         testing::Values(FeatureLevel{6}, kNewestFeatureLevel));
+
+TEST_P(FoundersOfLevel, EmptyDisksDoNotFoundTheTreeAgainWithOneThatMissedTheFirstElection) {
+  ClusterSettings settings{.servers = 3};
+  settings.server.control_plane.feature_level = GetParam();
+  Cluster cluster(settings);
   std::deque<SimulatedServer>& servers = cluster.servers();
   Trap& news = cluster.intercept([&](const Message& message) {
     return (message.to == servers[2].address() || message.from == servers[2].address()) &&
@@ -62,6 +68,11 @@ TEST(Founders, EmptyDisksDoNotFoundTheTreeAgainWithOneThatMissedTheFirstElection
   };
   swap_two_disks();
   ASSERT_FALSE(cluster.add_client().insert("seat", "bob").ok());
+  for (SimulatedServer& server : servers) {
+    for (const GroupId group : server.process().replicas().groups()) {
+      EXPECT_FALSE(server.serves(group)) << raw(group);
+    }
+  }
   swap_two_disks();
   EXPECT_EQ(cluster.add_client().get("seat").value, "alice");
   expect_all_to_be_well(cluster);
