@@ -48,6 +48,16 @@ store::Status Checkpoint::check_owner(uint64_t own_cluster, GroupId own_group) c
                       owner)};
 }
 
+// A program that names its records also names every checkpoint that it writes. So an unnamed store
+// can only be the one that it first found, whose index its records state.
+store::Status Checkpoint::check_fits(const ReplayedLog& log) const {
+  const bool is_unnamed = cluster == 0 && raft.last.index != raft::Index{};
+  if (!is_unnamed || log.owner.cluster == 0 || raft.last.index == log.checkpointed) return {};
+  return {
+      store::Status::kDamaged,
+      "A node store is damaged: it names no cluster, and is not the one that the log describes."};
+}
+
 std::string Checkpoint::blob(FeatureLevel level) const {
   pb::CheckpointBlob blob;
   blob.set_format(format_for(level));

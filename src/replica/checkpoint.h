@@ -6,6 +6,7 @@
 
 #include "base/features.h"
 #include "raft/effects.h"
+#include "replica/group_log.h"
 #include "replica/pager.h"
 #include "store/node_store.h"
 
@@ -17,6 +18,8 @@ struct Checkpoint {
   static store::Result<Checkpoint> parse(const store::Checkpoint& stored);
   // Returns kDamaged if the checkpoint is known to belong to another cluster or group.
   store::Status check_owner(uint64_t own_cluster, GroupId own_group) const;
+  // Returns kDamaged if the store names no cluster, and the log was written beside another.
+  store::Status check_fits(const ReplayedLog& log) const;
   std::string blob(FeatureLevel level = kFirstFeatureLevel) const;
 
   raft::SnapshotInfo raft;

@@ -200,6 +200,7 @@ std::string ReplayedLog::encode() const {
   record.set_format(kFormat);
   *record.mutable_previous() = raft::to_proto(before_entries);
   record.set_established(hard_state.established);
+  record.set_cluster(owner.cluster);
   record.set_checkpointed(raw(checkpointed));
   for (const raft::Entry& entry : entries) add_entry(entry, record);
   for (const std::string& bytes : stranded) record.add_stranded(bytes);

@@ -127,6 +127,17 @@ bool Host::has_data_of(uint64_t cluster) const {
   });
 }
 
+const Checkpoint* Host::own_checkpoint_of(GroupId group) const {
+  const auto found = slots_.find(group);
+  if (found == slots_.end()) return nullptr;
+  const Slot& slot = found->second;
+  if (!slot.opened || !slot.opened->ok()) return nullptr;
+  const LogOwner& owner = slot.origin.log.owner;
+  const bool is_own =
+      owner.server == context_.transport.self() && owner.cluster == slot.opened->value.cluster;
+  return is_own ? &slot.opened->value : nullptr;
+}
+
 void Host::create(GroupId group, std::vector<PeerId> members, bool may_found) {
   if (!failure_.ok()) return;
   const auto [place, is_new] = slots_.try_emplace(group);
@@ -287,6 +298,7 @@ void Host::continue_opening(GroupId group, Slot& slot) {
   }
   store::Status& status = slot.opened->status;
   if (status.ok()) status = slot.opened->value.check_owner(cluster, group);
+  if (status.ok()) status = slot.opened->value.check_fits(slot.origin.log);
   if (!status.ok()) return rebuild(group, slot, status);
   keep_stranded(group, slot);
   if (quarantined_.is_busy(group)) return;

@@ -55,6 +55,9 @@ class Host {
   Era latest_era_on_disk(uint64_t cluster) const;
   // Before any is open: whether a replica on the disk is of this cluster.
   bool has_data_of(uint64_t cluster) const;
+  // The checkpoint of a replica that waits for the server to learn its cluster. Null unless the log
+  // shows that it is this server's own.
+  const Checkpoint* own_checkpoint_of(GroupId group) const;
 
   // Creates an empty replica of the group, unless one exists. Either way, gives the replica its
   // raft::Hint: which `members` to ask, and whether it may found the group if they all turn out to

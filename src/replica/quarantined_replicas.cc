@@ -20,10 +20,11 @@ QuarantinedData QuarantinedData::read(std::unique_ptr<store::DamagedStore> store
   QuarantinedData data{.store = std::move(store)};
   store::Result<Checkpoint> parsed =
       Checkpoint::parse(data.store->checkpoint.value_or(store::Checkpoint{}));
-  data.is_foreign = parsed.ok() && !parsed.value.check_owner(cluster, group).ok();
+  ReplayedLog log = ReplayedLog::decode(data.store->note);
+  data.is_foreign = parsed.ok() && (!parsed.value.check_owner(cluster, group).ok() ||
+                                    !parsed.value.check_fits(log).ok());
   if (parsed.ok() && !data.is_foreign) data.checkpoint = std::move(parsed.value);
 
-  ReplayedLog log = ReplayedLog::decode(data.store->note);
   data.store->note = {};
   data.end = std::max(log.furthest(), data.checkpoint.raft.last);
   data.runs = log.runs();

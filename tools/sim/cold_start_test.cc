@@ -1,5 +1,6 @@
 // After a cold start a group checks that its keys are still its own before it serves them
 // (home/move/history_check.h). That must catch every forgotten move, and wait for little.
+#include "base/known_issue.h"
 #include "sim/damage_story.h"
 
 namespace roamtree::sim {
@@ -175,6 +176,20 @@ TEST_F(ColdStart, OneDeadServerAndItsLeaderlessGroupsStopNoOther) {
   const Instant began = cluster.now();
   EXPECT_TRUE(is_served());
   EXPECT_LT(cluster.now() - began, 3s);
+}
+
+// The five that run have the disks, and hear the messages, that they do in the story above.
+TEST_F(ColdStart, KnownIssueAMoveThatOnlyADeadServerKnowsOfIsFound) {
+  back_up();
+  const store::Drive old_disks[] = {others[0]->drive, others[1]->drive};
+  move_and_sell({far});
+  cut_power(others);
+  restore();
+  for (const int member : {0, 1}) others[member]->drive = old_disks[member];
+  start(own);
+  start({others[0], others[1]});
+  cluster.wait(5s);
+  EXPECT_KNOWN_ISSUE("F10", !cluster.add_client().insert("k020-seat", "bob").ok());
 }
 
 TEST_F(ColdStart, TwoDeadServersOfAnotherGroupAreWaitedForAndNamed) {

@@ -39,17 +39,26 @@ TEST_P(AnotherGroupsStore, IsNotBelieved) {
   site.expect_every_row();
 }
 
-TEST(ForeignFiles, AnotherClustersStoreIsNotBelieved) {
+void expect_disbelief_of_another_clusters_store(bool is_named) {
   Site site;
   Site elsewhere(2);
   site.fill(10);
   elsewhere.fill(100, "foreign");
   site.kill_all();
   site.servers[0].drive.stores[kFirstGroup] = elsewhere.servers[0].drive.stores[kFirstGroup];
+  if (!is_named) remove_name(site.servers[0].drive.stores[kFirstGroup]);
   site.start_all();
   site.expect_every_row();
   // Nothing here has replaced it.
   EXPECT_EQ(site.servers[0].drive.orphans.count(kFirstGroup), 1);
+}
+
+TEST(ForeignFiles, AnotherClustersStoreIsNotBelieved) {
+  expect_disbelief_of_another_clusters_store(/*is_named=*/true);
+}
+
+TEST(ForeignFiles, NorIsOneThatNamesNoCluster) {
+  expect_disbelief_of_another_clusters_store(/*is_named=*/false);
 }
 
 TEST(ForeignFiles, AnotherClustersLogIsNotBelieved) {
