@@ -23,4 +23,4 @@ See above; `group/marks.cc` has the list. A chain of hashes was not chosen, sinc
 
 ## What is left
 
-A follower that is away for over 1,024 runs counts a rollback though there was none, which only stops its standby. Machines that are restored with their memory would go on with the same run.
+Machines that were restored with their memory went on with the same run. Since [V12](V12-machines-that-go-back-with-their-memory.md), each mark has a run of its own.

@@ -134,6 +134,10 @@ inline constexpr FeatureLevel kMarks{6};
 
 // A mark says which history it is of, and leaves out the groups that have yet to be founded.
 inline constexpr FeatureLevel kMarkHistory{7};
+// Readers of changes name a move by a random ID, and not by its number.
+inline constexpr FeatureLevel kAdoptionIds{7};
+// Group 0 stops until a rescue if it has forgotten that groups came or went.
+inline constexpr FeatureLevel kForgottenGroups{7};
 
 // Replicas keep the changes of the ranges that somebody has asked for.
 inline constexpr FeatureLevel kStreams{6};

@@ -283,12 +283,13 @@ void ChangeStream::keep_only(KeyRanges kept) {
 }
 
 // The home may have moved the ends of the slice's holds, to fit this group's time.
-void ChangeStream::note_adoption(GroupId source, const pb::Slice& slice, uint64_t label) {
+void ChangeStream::note_adoption(GroupId source, const pb::Slice& slice, uint64_t move,
+                                 uint64_t label) {
   const KeyRanges ranges = routing::to_ranges(slice.subscribed());
   if (ranges.empty()) return;
   if (!planted(Bug::kDropSubscriptionsInMove)) renew(ranges);
   if (adoptions_.size() == kMostAdoptionsKept) adoptions_.pop_front();
-  adoptions_.push_back({source, slice.number(), log_.end()});
+  adoptions_.push_back({source, move, log_.end()});
   for (tree::RowReader rows(slice.rows()); const std::optional<tree::Row> row = rows.next();) {
     if (row->expiry == tree::kNoExpiry || !contains_key(ranges, row->key)) continue;
     if (level_ >= kKeyedStreams && row->expiry > slice.retimed_until_ms()) continue;

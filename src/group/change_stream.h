@@ -35,6 +35,11 @@
 
 namespace roamtree::group {
 
+// What readers call a move.
+inline uint64_t name_for_readers(const pb::MoveOutcome& outcome) {
+  return outcome.adoption_id() != 0 ? outcome.adoption_id() : outcome.number();
+}
+
 class ChangeStream final : public tree::RowObserver {
  public:
   ChangeStream(tree::NodeSource& nodes, const OwnedBranches& branches, const FeatureLevel& level)
@@ -82,7 +87,7 @@ class ChangeStream final : public tree::RowObserver {
   // These are for commands that can no longer fail.
   void take_secret(std::string_view secret);
   void subscribe(const pb::Command::Subscribe& command);
-  void note_adoption(GroupId source, const pb::Slice& slice, uint64_t label);
+  void note_adoption(GroupId source, const pb::Slice& slice, uint64_t move, uint64_t label);
   void note_moved_away(const KeyRange& range, GroupId target, uint64_t move);
   void end_subscriptions();
 

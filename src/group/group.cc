@@ -197,7 +197,8 @@ bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply
     case pb::Command::kRoute:
       return record_route(command.route(), edit);
     case pb::Command::kDirectory:
-      if (directory_.version() == 0 || command.directory().version() == directory_.version() + 1) {
+      if (directory_.version() == 0 || command.directory().version() == directory_.version() + 1 ||
+          (rescue_.went_back() && command.directory().version() > directory_.version())) {
         directory_ = command.directory();
       }
       return true;
@@ -366,7 +367,8 @@ bool Group::adopt(const pb::Command::Adopt& adoption, tree::Edit& edit) {
   if (group::has_holds(slice)) hold_shift_.import_from(slice, time_.now_ms());
   rows_ += row_change;
   *outcome.mutable_route() = routing::make_route(owned->branch.range, {id_, owned->epoch});
-  stream_.note_adoption(source, slice, marks_.last() + 1);
+  outcome.set_adoption_id(adoption.adoption_id());
+  stream_.note_adoption(source, slice, name_for_readers(outcome), marks_.last() + 1);
   untouched_slices_.note_adoption(source, range, time_.now_ms());
   owned_branches_.note_received(source, outcome);
   return true;
@@ -384,7 +386,7 @@ bool Group::end_move(const pb::Command::EndMove& end, tree::Edit& edit) {
   RT_REACHED("home: a move was finished");
   intents_.forget(range);
   fences_.forget(range);
-  stream_.note_moved_away(range, target, partner.last_sent);
+  stream_.note_moved_away(range, target, name_for_readers(end.outcome()));
   owned_branches_.forget_sealed(target);
   rows_ -= end.rows();
   return true;

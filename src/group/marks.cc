@@ -7,8 +7,8 @@
 namespace roamtree::group {
 namespace {
 
-// A run lasts as long as group 0's home does, and is listed only if it made a mark.
-constexpr int kMostRuns = 1024;
+// 256 KiB, and over four hours of marks at their highest rate.
+constexpr int kMostRuns = 32'768;
 
 }  // namespace
 
@@ -87,15 +87,13 @@ void Marks::count(const pb::MarkStep& end) {
   *state_.mutable_counted_groups() = end.groups();
   auto& history = *state_.mutable_history();
   if (end.went_back()) history.Clear();
-  if (history.empty() || history.rbegin()->run() != end.run()) history.Add()->set_run(end.run());
-  history.rbegin()->set_number(end.mark());
+  history.Add(end.run());
   if (history.size() > kMostRuns) history.erase(history.begin());
 }
 
 bool Marks::is_in_history(const pb::MarkId& mark) const {
-  return std::any_of(state_.history().rbegin(), state_.history().rend(), [&](const auto& last) {
-    return last.run() == mark.run() && last.number() >= mark.number();
-  });
+  const auto& runs = state_.history();
+  return mark.run() != 0 && std::find(runs.rbegin(), runs.rend(), mark.run()) != runs.rend();
 }
 
 uint64_t Marks::last_counted_with(GroupId group) const {

@@ -6,7 +6,7 @@
 // mark n is the result of the changes whose labels are at most n.
 //
 // Numbers come again if the cluster goes back to old disks. So group 0 keeps the *history* of the
-// marks that have counted, by their coordinators' random IDs, and begins it afresh when some other
+// marks that have counted, each by a random ID of its own, and begins it afresh when some other
 // group turns out to have lost its cut of one.
 #pragma once
 

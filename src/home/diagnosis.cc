@@ -91,7 +91,7 @@ std::vector<Obstacle> diagnose(const replica::Replica& replica, replica::LogInde
   for (const auto& [target, partner] : owned_branches.partners()) {
     // Once the target is known to have the slice, operations are sent after it.
     const bool forwards =
-        machine.home() != nullptr && machine.home()->mover().is_adopted_by(target);
+        machine.home() != nullptr && machine.home()->mover().adoption_by(target) != nullptr;
     if (partner.sealed && !forwards) obstacles.push_back({pb::Outage::MOVE_STUCK, partner.sealed});
   }
   return obstacles;

@@ -43,7 +43,7 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
       losers_(leadership_, responder_, expirer_, provisional_, server.counters),
       mover_(settings, leadership_, server.move_channel, walker_.routes(), clock_, transport_,
              server.recorder, server.counters),
-      receiver_(leadership_, server.move_channel, mover_, server.meter),
+      receiver_(leadership_, server.move_channel, mover_, server.meter, server.random),
       order_follower_(settings, leadership_, mover_, server.meter, server.planner_advice),
       spreader_(settings, leadership_, mover_, server.planner_advice),
       preparer_(settings, leadership_, mover_, responder_, server.planner_advice),
@@ -172,7 +172,8 @@ bool Home::run(pb::Continuation& continuation, Instant now, const Located& locat
     }
     return true;
   }
-  if (owned == nullptr || (owned->sealed_for && mover_.is_adopted_by(*owned->sealed_for))) {
+  if (owned == nullptr ||
+      (owned->sealed_for && mover_.adoption_by(*owned->sealed_for) != nullptr)) {
     back_up(continuation, now);
     return true;
   }

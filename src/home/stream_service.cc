@@ -142,13 +142,14 @@ void StreamService::describe_end(const KeyRange& range, pb::ChangeBatch& batch) 
     if (!partner.sealed || !partner.sealed->overlaps(range)) continue;
     hold_at(0);
     // The stream will say so too, but only once group 0 has recorded the route.
-    if (!mover_.is_adopted_by(target)) continue;
+    const pb::MoveOutcome* adoption = mover_.adoption_by(target);
+    if (adoption == nullptr) continue;
     RT_REACHED("stream: a reader was told of a move before its end");
     add_change({.kind = walk::Change::Kind::kMovedAway,
                 .row = {.key = partner.sealed->low},
                 .high = partner.sealed->high,
                 .target = target,
-                .move = partner.last_sent},
+                .move = group::name_for_readers(*adoption)},
                range, batch);
   }
 }

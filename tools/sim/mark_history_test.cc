@@ -1,8 +1,12 @@
 // Watches and backups while every server goes back to an old copy of its disk, so that the numbers
 // of marks come again (group/marks.h).
 #include <gmock/gmock.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include "backup/capture.h"
+#include "home/group_state_machine.h"
 #include "sim/watching_story.h"
 
 namespace roamtree::sim {
@@ -27,17 +31,22 @@ class MarkHistory : public WatchingStory {
     restart_all([this](SimulatedServer& server) { server.drive = copies_[server.id()]; });
   }
 
+  client::TakenMark take_mark(client::MarkId earlier = {}) {
+    std::optional<client::TakenMark> taken;
+    alice.host().post([&] {
+      alice.engine().take_mark(
+          20s,
+          [&](const client::TakenMark& mark) {
+            EXPECT_EQ(mark.problem, "");
+            taken = mark;
+          },
+          earlier);
+    });
+    EXPECT_TRUE(cluster.wait_until([&] { return taken.has_value(); }));
+    return taken.value_or(client::TakenMark{});
+  }
   void take_marks(int count) {
-    for (; count > 0; count--) {
-      bool has_ended = false;
-      alice.host().post([&] {
-        alice.engine().take_mark(20s, [&](const client::TakenMark& mark) {
-          EXPECT_EQ(mark.problem, "");
-          has_ended = true;
-        });
-      });
-      ASSERT_TRUE(cluster.wait_until([&] { return has_ended; }));
-    }
+    for (; count > 0; count--) take_mark();
   }
 
   // Bob's backup begins, or goes on from its last instant.
@@ -100,6 +109,62 @@ TEST_P(MarkHistory, ARollbackIsNoticedThoughTheNumbersHaveRisenAgain) {
   EXPECT_GT(after.mark(), lost);
   EXPECT_TRUE(after.after_rollback());
   EXPECT_FALSE(next_instant().after_rollback());
+}
+
+// A child process lives through the history that is lost, while this one is the saved memory.
+TEST_P(MarkHistory, ARollbackIsNoticedThoughTheMachinesWentBackWithTheirMemory) {
+  const client::TakenMark kept = take_mark();
+  void* shared = mmap(nullptr, sizeof(client::MarkId), PROT_READ | PROT_WRITE,
+                      MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  ASSERT_NE(shared, MAP_FAILED);
+  client::MarkId& lost = *new (shared) client::MarkId;
+  const pid_t child = fork();
+  if (child == 0) {
+    const client::TakenMark mark = take_mark();
+    lost = {mark.number, mark.run};
+    _exit(0);
+  }
+  ASSERT_EQ(waitpid(child, nullptr, 0), child);
+  ASSERT_GT(lost.number, kept.number);
+
+  bob.put("b1", "sold");
+  take_marks(2);
+  EXPECT_TRUE(take_mark(lost).is_after_rollback);
+  EXPECT_FALSE(take_mark({kept.number, kept.run}).is_after_rollback);
+  munmap(shared, sizeof(client::MarkId));
+}
+
+TEST_P(MarkHistory, ACursorAtALostMoveIsNotTakenForAnotherOfItsNumber) {
+  const GroupId source = cluster.owner_of("a1");
+  const GroupId target = cluster.owner_of("b");
+  uint64_t followed = 0;
+  Trap& reads = cluster.intercept([&](const Message& one) {
+    pb::ChangeRequest request;
+    if (request.ParseFromString(one.continuation().read_changes()) &&
+        request.cursor().move() != 0) {
+      followed = request.cursor().move();
+    }
+    return false;
+  });
+  const auto move_under_a_watch = [&] {
+    options.resume.clear();
+    EXPECT_TRUE(next().in_force);
+    EXPECT_EQ(cluster.move({"a1", "a2"}, target), "");
+    bob.put("a1", "sold");
+    EXPECT_THAT(changes(), testing::ElementsAre("a1 >sold"));
+    return std::exchange(followed, 0);
+  };
+  copy_disks();
+  const uint64_t lost = move_under_a_watch();
+  go_back();
+  const uint64_t present = move_under_a_watch();
+  reads.disarm();
+
+  const group::ChangeStream& stream =
+      home::group_of(*cluster.leader_of(target).process().replicas().find(target)).stream();
+  ASSERT_NE(lost, 0);
+  EXPECT_TRUE(stream.find_adoption(source, present));
+  EXPECT_FALSE(stream.find_adoption(source, lost));
 }
 
 TEST_P(MarkHistory, RestartsAndNewGroupsAreNoRollback) {

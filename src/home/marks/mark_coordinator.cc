@@ -44,6 +44,7 @@ void MarkCoordinator::receive(PeerId client, const pb::MarkQuery& query) {
   if (leadership_.group().level() < kMarks || kMostQueries.is_reached_by(queries_.size())) return;
   queries_.push_back({client, query.nonce(), leadership_.take_read_ticket()});
   queries_.back().earlier = query.earlier();
+  sum_of_nonces_ += query.nonce();
   const uint64_t latest = mark_ ? mark_->number : record().last_counted();
   is_wanted_ |= query.has_wanted_after() && query.wanted_after() >= latest;
   if (query.has_standby_change() || query.has_restore_change()) change_restores(query);
@@ -94,8 +95,6 @@ void MarkCoordinator::hear(Mark& mark, GroupId group, const pb::MarkStanding& st
   if (is_done) {
     mark.awaited.erase(group);
     if (standing.lost_cut() != 0 && standing.lost_cut() == record().last_counted()) {
-      // The present run would vouch for its earlier marks.
-      run_ = random_.nonzero();
       mark.went_back = true;
     }
   } else if (const uint64_t known = std::max(standing.last(), standing.armed());
@@ -139,7 +138,7 @@ void MarkCoordinator::begin(Instant now) {
   if (!leadership_.is_followed(now) || leadership_.group().is_frozen()) return;
   const Era era{leadership_.group().rescue().era()};
   const uint64_t number = std::max({record().last_begun(), highest_heard_, first_of(era)}) + 1;
-  if (run_ == 0 && leadership_.group().level() >= kMarkHistory) run_ = random_.nonzero();
+  keeps_history_ = leadership_.group().level() >= kMarkHistory;
   if (const auto index = log(pb::MarkStep::BEGIN, {.number = number})) {
     mark_ = Mark{.number = number, .began_at = now, .logged_at = *index};
   }
@@ -167,6 +166,9 @@ bool MarkCoordinator::advance(Mark& mark, Instant now) {
       enter(mark, Stage::kCutting, now);
       return true;
     case Stage::kCutting:
+      // A machine that is restored with its memory draws the same random numbers again.
+      if (keeps_history_)
+        mark.run = (random_.next() + sum_of_nonces_ + (now - Instant{}) / 1ns) | 1;
       if (const auto index = log(pb::MarkStep::END, mark)) {
         mark.logged_at = *index;
         mark.stage = Stage::kEnding;
@@ -194,7 +196,7 @@ void MarkCoordinator::enter(Mark& mark, Stage stage, Instant now) {
   }
   for (const pb::Directory::Group& listed : leadership_.group().directory().groups()) {
     const GroupId group{listed.id()};
-    if (group == kTopGroup || (run_ != 0 && !group::may_hold_keys(listed))) continue;
+    if (group == kTopGroup || (keeps_history_ && !group::may_hold_keys(listed))) continue;
     if (stage == Stage::kArmingLaggards && !laggards_.contains(group)) continue;
     if (mark.asked.insert(group).second) mark.awaited.insert(group);
   }
@@ -239,7 +241,7 @@ std::optional<replica::LogIndex> MarkCoordinator::log(pb::MarkStep::Kind kind, c
   step.set_mark(mark.number);
   if (kind == pb::MarkStep::END) {
     step.set_time_ms(mark.flipped_at_ms);
-    step.set_run(run_);
+    step.set_run(mark.run);
     step.set_went_back(mark.went_back);
     for (const GroupId group : mark.asked) step.add_groups(raw(group));
   }

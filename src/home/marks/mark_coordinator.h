@@ -71,6 +71,8 @@ class MarkCoordinator {
     size_t repeats = 0;
     Instant give_up_at = kNever;
     uint64_t flipped_at_ms = 0;
+    // As in pb::MarkId.
+    uint64_t run = 0;
     // Some group has lost its cut of the last mark that counted.
     bool went_back = false;
   };
@@ -106,8 +108,10 @@ class MarkCoordinator {
   bool is_wanted_ = false;
   Instant next_at_{};
   std::optional<Mark> mark_;
-  // Zero until this home has begun a mark at kMarkHistory.
-  uint64_t run_ = 0;
+  // This home has begun a mark at kMarkHistory.
+  bool keeps_history_ = false;
+  // Randomness from other machines, for the marks' runs.
+  uint64_t sum_of_nonces_ = 0;
   // The groups that kept the last mark from counting.
   std::set<GroupId> laggards_;
   // Group 0 may have gone back to an old copy, and forgotten marks that other groups know.

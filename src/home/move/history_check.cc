@@ -32,6 +32,12 @@ void ask_for_directory(PeerId server, const HistoryCheck::ServerParts& parts) {
 
 }  // namespace
 
+std::string went_back_command() {
+  pb::Command command;
+  command.mutable_forgotten_move()->set_number(kUnknownMove);
+  return serialize(command);
+}
+
 Instant HistoryCheck::turn(const ServerParts& server, Instant now) {
   if (group_.id() == kTopGroup) return kNever;
   if (planted(Bug::kServeUncheckedKeys)) replica_.set_warm();
@@ -124,9 +130,7 @@ void HistoryCheck::stop_group() {
       "Group {} is stopping, since its disks are from before it moved keys to another group. See "
       "`roamtree status`.",
       raw(group_.id()));
-  pb::Command command;
-  command.mutable_forgotten_move()->set_number(kUnknownMove);
-  replica_.propose(serialize(command));
+  replica_.propose(went_back_command());
 }
 
 void HistoryCheck::begin_round(Random& random) {

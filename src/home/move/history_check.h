@@ -43,7 +43,10 @@
 
 namespace roamtree::home {
 
-// One replica's part in that. It outlasts the replica's terms as a leader.
+// The command that stops a group which has gone back, until a rescue.
+std::string went_back_command();
+
+// One replica's part in the check. It outlasts the replica's terms as a leader.
 class HistoryCheck {
  public:
   HistoryCheck(replica::Replica& replica, const group::Group& group)

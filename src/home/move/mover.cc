@@ -189,9 +189,9 @@ bool Mover::is_shedding_load(Instant now) const {
   });
 }
 
-bool Mover::is_adopted_by(GroupId target) const {
+const pb::MoveOutcome* Mover::adoption_by(GroupId target) const {
   const auto move = moves_.find(target);
-  return move != moves_.end() && move->second.outcome.has_route();
+  return move != moves_.end() && move->second.outcome.has_route() ? &move->second.outcome : nullptr;
 }
 
 void Mover::advance(GroupId target, Move& move, Instant now) {

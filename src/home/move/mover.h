@@ -106,8 +106,8 @@ class Mover {
   bool is_shedding_load(Instant now) const;
   // Whether some move has stopped holding up its operations since the last call.
   bool take_unblocked() { return std::exchange(unblocked_, false); }
-  // Whether the target is known to own what is sealed for it.
-  bool is_adopted_by(GroupId target) const;
+  // The outcome, if the target is known to own what is sealed for it, and otherwise null.
+  const pb::MoveOutcome* adoption_by(GroupId target) const;
   // What a finished move took away.
   struct Departure {
     GroupId target = kTopGroup;

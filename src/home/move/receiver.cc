@@ -136,6 +136,10 @@ void Receiver::adopt(const ReturnPath& path, pb::Slice& slice, bool refuses) {
   pb::Command command;
   if (refuses || commits_on_one_disk()) command.mutable_adopt()->set_time_limit_ms(kPassedLimitMs);
   command.mutable_adopt()->set_source(raw(source));
+  if (!slice.subscribed().empty() && leadership_.group().level() >= kAdoptionIds) {
+    // A machine that is restored with its memory draws the same random numbers again.
+    command.mutable_adopt()->set_adoption_id(random_.next() + leadership_.present_ms());
+  }
   command.mutable_adopt()->mutable_slice()->Swap(&slice);
   if (leadership_.propose(command)) adoptions_[source] = {path, number};
 }

@@ -17,8 +17,12 @@ namespace roamtree::home {
 class Receiver {
  public:
   Receiver(Leadership& leadership, MoveChannel& move_channel, const Mover& mover,
-           balance::LoadMeter& meter)
-      : leadership_(leadership), move_channel_(move_channel), mover_(mover), meter_(meter) {}
+           balance::LoadMeter& meter, Random& random)
+      : leadership_(leadership),
+        move_channel_(move_channel),
+        mover_(mover),
+        meter_(meter),
+        random_(random) {}
 
   // May take bytes out of the message.
   void receive(PeerId from, pb::MoveMessage& message);
@@ -55,6 +59,7 @@ class Receiver {
   MoveChannel& move_channel_;
   const Mover& mover_;
   balance::LoadMeter& meter_;
+  Random& random_;
 
   // By source.
   std::map<GroupId, Offer> offers_;
