@@ -10,6 +10,7 @@
 #include "base/bound.h"
 #include "base/serialize.h"
 #include "net/lineage.h"
+#include "proto/group.pb.h"
 
 namespace roamtree::control {
 namespace {
@@ -23,6 +24,8 @@ const Bound kMostContacts{"contacts that are greeted in turn", 16, /*least=*/3};
 // How long a server that was heard from is remembered, in units of join_timeout. A founding poll
 // relies on its coordinator being remembered for as long as the poll lasts.
 constexpr int kHeardLife = 10;
+// How long a server that has lost its identity waits for its peers, in units of join_timeout.
+constexpr int kWaitForPeers = 5;
 // Strangers could otherwise fill the log, and the memory.
 constexpr size_t kMostWarnings = 32;
 
@@ -69,6 +72,8 @@ Gossip::Gossip(const ControlSettings& settings, const Clock& clock, Random& rand
     use(*stored);
     transport_.lineage() = identity_.lineage();
     check_join_until_ = clock.now() + settings.join_timeout;
+  } else if (identity_.is_claimed()) {
+    rebuild_identity_at_ = clock.now() + settings.join_timeout * kWaitForPeers;
   }
 }
 
@@ -180,8 +185,24 @@ bool Gossip::recover_lineage(PeerId from, uint64_t cluster) {
   return true;
 }
 
+// The last server has no peer to ask, but its replica of group 0 holds a directory too. After a
+// rescue that is not enough: without its lineage, the server's peers would later see a fork.
+void Gossip::rebuild_identity() {
+  rebuild_identity_at_ = clock_.now() + settings_.join_timeout;
+  const replica::Checkpoint* top = replicas_.own_checkpoint_of(kTopGroup);
+  pb::SavedGroup saved;
+  if (top == nullptr || !saved.ParseFromString(top->machine) ||
+      !balance::is_well_formed(saved.directory()) ||
+      replicas_.latest_era_on_disk(top->cluster) != Era{}) {
+    return;
+  }
+  warn_once("No other server has answered, so this one goes by its own replica of group 0.");
+  adopt(saved.directory());
+}
+
 void Gossip::tick(bool directory_is_current) {
   const Instant now = clock_.now();
+  if (!directory_.known() && now >= rebuild_identity_at_) rebuild_identity();
   std::erase_if(heard_, [&](const auto& entry) {
     return now - entry.second > settings_.join_timeout * kHeardLife;
   });

@@ -31,6 +31,7 @@ class PlannerRunner {
   // The directory that group 0 has applied. Null unless this server is the planner, and so knows
   // that no directory is newer.
   const pb::Directory* logged_directory() const;
+  bool stop_if_gone_back(replica::Replica& top);
   void propose(replica::Replica& top, const pb::Directory& directory);
 
   const ControlSettings& settings_;
