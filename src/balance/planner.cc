@@ -167,6 +167,7 @@ void Planner::record_progress(pb::Directory& next) const {
     if (GroupId{group.id()} <= kFirstGroup || led->report.in_step_size() >= group.members_size()) {
       group.set_founded(true);
     }
+    group.set_was_led(!group.founded() && next.feature_level() >= raw(kLedGroups));
     // A leader with an older directory may be steering toward other members than these.
     if (led->directory_version == next.version() && led->report.settled() &&
         std::ranges::is_permutation(led->report.voters(), group.members())) {

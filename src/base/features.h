@@ -138,6 +138,8 @@ inline constexpr FeatureLevel kMarkHistory{7};
 inline constexpr FeatureLevel kAdoptionIds{7};
 // Group 0 stops until a rescue if it has forgotten that groups came or went.
 inline constexpr FeatureLevel kForgottenGroups{7};
+// The directory notes that a group has had a leader, even if it is not founded yet.
+inline constexpr FeatureLevel kLedGroups{7};
 
 // Replicas keep the changes of the ranges that somebody has asked for.
 inline constexpr FeatureLevel kStreams{6};

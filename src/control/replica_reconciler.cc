@@ -147,8 +147,9 @@ void ReplicaReconciler::create_replicas() {
 // was one whose directory the planner has confirmed, except for the first two groups, which serve
 // before any directory says that they are founded.
 bool ReplicaReconciler::may_found(const pb::Directory::Group& group) const {
-  return !group.founded() && (!identity_.founders().empty() ||
-                              (has_been_current_ && GroupId{group.id()} > kFirstGroup));
+  return !group.founded() && !group.was_led() &&
+         (!identity_.founders().empty() ||
+          (has_been_current_ && GroupId{group.id()} > kFirstGroup));
 }
 
 // If this server is slow, transfers the group's leadership to a much faster member, and returns

@@ -118,7 +118,7 @@ constexpr Permission kPermissions[] = {
     {kOperator, "Topology", "relays gap_us gather_leaders setting version"},
     {kOperator, "TopologySetting", "relays gap_us gather_leaders"},
     {kOperator, "Directory.Server", "address machine zone draining feature_level"},
-    {kOperator, "Directory.Group", "id members leaving founded era founding_era retiring"},
+    {kOperator, "Directory.Group", "id members leaving founded was_led era founding_era retiring"},
     {kOperator, "Directory", "replicas"},
     {kOperator, "SalvageRequest", "group slot era withdraw examine read fill install"},
     {kOperator, "SalvageRequest", "read_entries add_entries drop_entries_after"},

@@ -1,6 +1,7 @@
 // Stories of servers that found a cluster, and of an operator who repeats an `init` that failed.
 #include <gmock/gmock.h>
 
+#include "base/known_issue.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -76,6 +77,37 @@ TEST_P(FoundersOfLevel, EmptyDisksDoNotFoundTheTreeAgainWithOneThatMissedTheFirs
   swap_two_disks();
   EXPECT_EQ(cluster.add_client().get("seat").value, "alice");
   expect_all_to_be_well(cluster);
+}
+
+// Two members of a new group elect a leader without the third, and then lose their replicas. A
+// second founding would use the same terms for other entries.
+bool is_a_led_group_founded_again(bool does_planner_hear) {
+  Cluster cluster({.servers = 3});
+  EXPECT_EQ(cluster.init(), "");
+  const GroupId added{cluster.directory().last_group() + 1};
+  const SimulatedServer& newcomer = cluster.add_server();
+  Trap& news = cluster.intercept([&](const Message& message) {
+    const pb::RaftMessage& raft = message.replication().raft();
+    const bool is_newcomers =
+        message.to == newcomer.address() || message.from == newcomer.address();
+    return is_newcomers && (raft.term() > 1 || raft.has_vote_request());
+  });
+  cluster.leader_of(added);
+  if (does_planner_hear) cluster.wait(3s);
+  for (SimulatedServer& server : cluster.servers()) {
+    if (&server == &newcomer) continue;
+    server.cut_power();
+    server.drive.stores.erase(added);
+    server.start();
+  }
+  news.disarm();
+  const auto leads = [&](SimulatedServer& server) { return server.serves(added); };
+  return cluster.wait_until([&] { return std::ranges::any_of(cluster.servers(), leads); }, 5s);
+}
+
+TEST(Founders, AGroupThatHasHadALeaderIsNotFoundedAgain) {
+  EXPECT_FALSE(is_a_led_group_founded_again(/*does_planner_hear=*/true));
+  EXPECT_KNOWN_ISSUE("J7", !is_a_led_group_founded_again(/*does_planner_hear=*/false));
 }
 
 // Of the seven servers, the first is the one that is asked.
