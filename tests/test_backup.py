@@ -1,15 +1,16 @@
 """backup and restore."""
 
+import re
 import subprocess
 import time
 
 import pytest
-from expiry_times import assert_same_rows, most_drift_s
 from harness import (BAD_INPUT, NO, TIMEOUT_S, REFUSED, ROAMTREE, UNKNOWN, assert_one_sentence,
                      lines, request_id, roamtree, wait_until)
 from load import CALLERS_KEYS, bench, under_load
 
 HOUR_S = 3600
+EXPIRY_TIME = re.compile(r"(?<=\texpires=)\d+$", re.MULTILINE)
 
 
 @pytest.mark.sanitized
@@ -18,10 +19,16 @@ def test_a_backup_moves_rows_and_expiry_times_to_another_cluster(new_cluster, tm
     rows = [(b"row %05d" % n, bytes([n % 256]) * (n % 200)) for n in range(10_000)]
     rows.append((b"\xff" * 1024, bytes(16384)))
     old("load", "-", stdin=lines(rows))
-    began = time.monotonic()
     old("put", "long", "v", "--ttl", HOUR_S)
     old("put", "short", "v", "--ttl", 2)
+
+    # Both clusters are spreading these rows over their groups, and a move may lengthen a hold.
+    def end_in_old():
+        return int(EXPIRY_TIME.search(old("dump", "--to", "m").stdout)[0]) / 1000
+
+    end_before = end_in_old()
     assert "as of" in old("backup", tmp_path / "backup").stderr
+    saved_end = min(end_before, end_in_old())
     assert [file.name for file in tmp_path.iterdir()] == ["backup"]
     wait_until(lambda: old("get", "short", expect=None).returncode == NO)
 
@@ -29,10 +36,10 @@ def test_a_backup_moves_rows_and_expiry_times_to_another_cluster(new_cluster, tm
     new("put", "other", "erased")
     new("restore", tmp_path / "backup", "--replace")
     new("get", "short", expect=NO)
-    # Both clusters are spreading these rows over their groups, so the hold may move in either.
-    assert_same_rows(new("dump").stdout, old("dump").stdout, began)
+    assert EXPIRY_TIME.sub("", new("dump").stdout) == EXPIRY_TIME.sub("", old("dump").stdout)
     assert new("ttl", "row 00000").stdout == "never\n"
-    assert abs(float(new("ttl", "long").stdout) - HOUR_S) < most_drift_s(began)
+    time_left = float(new("ttl", "long").stdout)
+    assert saved_end - time.time() - 0.01 < time_left < HOUR_S
 
 
 def test_a_restored_hold_that_does_not_move_keeps_its_expiry_time_exactly(new_cluster, tmp_path):

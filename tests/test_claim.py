@@ -4,7 +4,6 @@ import concurrent.futures
 import time
 
 import pytest
-from expiry_times import assert_same_rows
 from harness import (BAD_INPUT, MAX_KEY_BYTES, MAX_VALUE_BYTES, NO, PATIENTLY, assert_one_sentence,
                      request_id)
 from spread import ROWS, apart, text_of
@@ -18,6 +17,14 @@ def seats(prefix, first, last, width=2):
     return "".join(f"{prefix}{number:0{width}}\n" for number in range(first, last + 1))
 
 
+def test_its_seats_end_together(new_cluster):
+    """So few keys stay in one group, so that no move lengthens some of the holds."""
+    cluster = new_cluster()
+    claim(cluster, [("row/", "01", "06")], 4, "alice", "--ttl", 1000)
+    first, *others = (row.split("\t", 1)[1] for row in cluster("dump").stdout.splitlines())
+    assert first.startswith("alice\texpires=") and others == [first] * 3
+
+
 @pytest.mark.sanitized
 def test_it_goes_through_the_spans_in_their_order(spread, key):
     a, b, c = apart(spread, key)
@@ -26,10 +33,10 @@ def test_it_goes_through_the_spans_in_their_order(spread, key):
     began = time.monotonic()
     again = [4, "alice", "--ttl", 1000, "--request-id", request_id()]
     assert claim(spread, spans, *again).stdout == claim(spread, spans, *again).stdout == seats(c, 3, 6)
-    first, *others = (row.split("\t", 1)[1] for row in
-                      spread("dump", "--from", c + "03", "--to", c + "07").stdout.splitlines())
-    assert_same_rows("\n".join(others), "\n".join([first] * 3), began)
-    assert 900 < float(spread("ttl", c + "06").stdout) <= 1001
+    for seat in seats(c, 3, 6).splitlines():
+        assert spread("get", seat).stdout == "alice\n"
+        time_left = float(spread("ttl", seat).stdout)
+        assert 1000 - (time.monotonic() - began) <= time_left <= 1001
     assert_one_sentence(claim(spread, spans, 4, "bob", "--leave-no-single", expect=NO), "alone")
     assert claim(spread, spans, 4, "bob").stdout == seats(a, 8, 11)
     assert_one_sentence(claim(spread, spans, 4, "carol", expect=NO), "No span")

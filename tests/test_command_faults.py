@@ -9,7 +9,6 @@ import subprocess
 import time
 
 import pytest
-from expiry_times import assert_same_rows
 from harness import (BAD_INPUT, BENCH, CHECK, DONE, NO, PATIENTLY, ROAMTREE, TIMEOUT_S, UNKNOWN,
                      assert_one_sentence, lines, pause_when, process_state, roamtree, wait_until)
 
@@ -128,8 +127,9 @@ def test_an_empty_flag_does_not_swallow_the_next(cluster, key):
     cluster("delete", key + "b", "--if-value", "--from=")
 
 
-def test_a_hold_that_is_dumped_and_loaded_is_still_a_hold(cluster, key, tmp_path):
-    began = time.monotonic()
+def test_a_hold_that_is_dumped_and_loaded_is_still_a_hold(new_cluster, key, tmp_path):
+    # Other tests' rows could make the hold move, and that may change its expiry time.
+    cluster = new_cluster()
     cluster("put", key + "held", "v", "--ttl", HOUR_S)
     cluster("put", key + "sold", "expires=1")
     dump = lambda: cluster("dump", "--from", key, "--to", key + "~").stdout
@@ -140,7 +140,7 @@ def test_a_hold_that_is_dumped_and_loaded_is_still_a_hold(cluster, key, tmp_path
         cluster("load", source, stdin=dumped)
         assert cluster("ttl", key + "held").stdout != "never\n"
         assert cluster("ttl", key + "sold").stdout == "never\n"
-        assert_same_rows(dump(), dumped, began)
+        assert dump() == dumped
     for when in ("", "soon", "-5", "0", "1\t2", "9" * 20):
         assert_one_sentence(cluster("load", "-", stdin=f"{key}\tv\texpires={when}\n", expect=BAD_INPUT),
                             "expiry time")

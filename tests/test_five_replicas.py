@@ -4,7 +4,7 @@ import shutil
 import time
 
 import pytest
-from harness import BAD_INPUT, PATIENTLY, wait_until
+from harness import BAD_INPUT, PATIENTLY
 from load import under_load
 
 FIVE = ("--replicas", 5)
@@ -18,7 +18,9 @@ def in_three_zones(servers):
     return [{"--zone": f"zone{number % 3}"} for number in range(servers)]
 
 
-@pytest.mark.parametrize("fates", ["dead dead", "dead empty", "dead old", "empty empty", "old old"])
+@pytest.mark.parametrize("fates", [
+    "dead dead", pytest.param("dead empty", marks=pytest.mark.sanitized), "dead old", "empty empty",
+    "old old"])
 def test_two_servers_fail_at_once(new_fleet, fates):
     fleet = new_fleet(5, NO_REPAIR, init_flags=FIVE)
     with under_load(fleet) as load:
@@ -71,6 +73,7 @@ def test_two_lost_servers_are_replaced(new_fleet):
         fleet.kill(*map(fleet.at, members[:2]))
 
 
+@pytest.mark.sanitized
 def test_from_three_to_five_and_back_under_load(new_fleet):
     fleet = new_fleet(in_three_zones(6))
     with under_load(fleet) as load:
@@ -99,8 +102,7 @@ def test_up_keeps_or_changes_the_number(new_cluster, flags):
 def test_up_adds_the_servers_that_five_replicas_need(new_cluster):
     cluster = new_cluster()
     cluster.up(*FIVE)
-    assert {len(group["members"]) for group in cluster.status()["groups"]} == {5}
-    wait_until(lambda: {group["healthy_replicas"] for group in cluster.status()["groups"]} == {5})
+    assert {group["healthy_replicas"] for group in cluster.status()["groups"]} == {5}
 
 
 def test_numbers_that_cannot_be_had_are_refused(cluster):

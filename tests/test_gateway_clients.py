@@ -223,7 +223,7 @@ def test_phpredis_throws_at_once_at_a_raw_scan_that_fails(gateway, calls):
     began = time.monotonic()
     output = subprocess.check_output(["php", "-d", "default_socket_timeout=5", "-r", program],
                                      text=True, timeout=TIMEOUT_S)
-    promise(output == "threw", "the scan gave an empty page")
+    assert output == "threw", "the scan gave an empty page"
     promise(time.monotonic() - began < 5, "it waited out its timeout")
 
 

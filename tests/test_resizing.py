@@ -6,6 +6,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
+import pytest
 from fleet import Fleet
 from harness import DONE, PATIENTLY, wait_until
 from load import under_load
@@ -54,6 +55,19 @@ def grow_and_shrink(fleet, added):
     for server in added:
         shutil.rmtree(server.disk)
     fleet.await_status(has_settled_on(6))
+
+
+@pytest.mark.sanitized
+def test_a_small_cluster_doubles_and_shrinks_back(new_fleet):
+    fleet = new_fleet(3, FLAGS)
+    with under_load(fleet):
+        added = [fleet.add({}) for _ in range(3)]
+        for server in added:
+            server.start()
+        fleet.await_status(has_settled_on(6))
+        for server in added:
+            fleet("drain", server.address, *PATIENTLY)
+        fleet.await_status(has_settled_on(3))
 
 
 def test_a_cluster_grows_and_shrinks_three_times_and_then_repairs(new_fleet, tmp_path, request):

@@ -28,6 +28,7 @@ def test_a_bad_setting_is_refused(cluster, flags):
     assert cluster.status()["topology"]["fixed"] == []
 
 
+@pytest.mark.sanitized
 def test_calls_outlast_a_relay_that_stalls_and_one_that_dies(new_fleet):
     fleet = new_fleet(6)
     fleet("topology", "--relays", 2, *PATIENTLY)

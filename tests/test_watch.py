@@ -4,113 +4,25 @@ import asyncio
 import collections
 import contextlib
 import itertools
-import json
-import os
 import random
 import re
 import signal
 import subprocess
 import sys
 import threading
-import time
 
 import pytest
-from expiry_times import most_drift_s
-from harness import (BAD_INPUT, BENCH, NO, PATIENTLY, REFUSED, ROAMTREE, ROOT, TIMEOUT_S,
-                     assert_one_sentence, lines, wait_until)
-from spread import FILLER, ROWS, SMALL_NODES, apart, by_group, text_of
+from harness import NO, PATIENTLY, REFUSED, ROOT, TIMEOUT_S, assert_one_sentence, lines, wait_until
+from spread import FILLER, ROWS, SMALL_NODES, apart, by_group
 from test_python import WITH_PACKAGE, raised, roamtree
 from test_tutorial import blocks
+from watcher import watching
 
 MANUAL = (ROOT / "docs/watching.md").read_text()
 
 
-class Watcher:
-    """A running `roamtree watch`."""
-
-    def __init__(self, process):
-        self.process = process
-        self.token = None
-
-    def batch(self):
-        """The lines before the next token, each split at its tabs."""
-        found = []
-        for line in self.process.stdout:
-            kind, *words = line.rstrip("\n").split("\t")
-            if kind == "resume":
-                (self.token,) = words
-                return found
-            found.append((kind, *words))
-        raise AssertionError(f"The watch ended: {self.process.stderr.read()}")
-
-    def until(self, *last):
-        found = []
-        while last not in (batch := self.batch()):
-            found += batch
-        return found + batch
-
-
-@contextlib.contextmanager
-def watching(cluster, *flags, credentials=None):
-    environment = {**os.environ, "ROAMTREE_CLUSTER": cluster.addresses,
-                   "ROAMTREE_CREDENTIALS": str(credentials or cluster.credentials or "")}
-    with subprocess.Popen([ROAMTREE, "watch", *map(str, (*flags, *PATIENTLY))], env=environment, text=True,
-                          stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
-        watchdog = threading.Timer(TIMEOUT_S, process.kill)
-        watchdog.start()
-        try:
-            yield Watcher(process)
-        finally:
-            watchdog.cancel()
-            process.kill()
-
-
-def within(key):
-    return "--from", key, "--to", key + "~"
-
-
 def client_of(cluster, kind=roamtree.Client):
     return kind(cluster.addresses, credentials=cluster.credentials or "", timeout=TIMEOUT_S)
-
-
-def test_every_kind_of_change(new_cluster, key):
-    """So few keys stay in one group, where all changes have one order."""
-    cluster = new_cluster()
-    cluster("put", key + "old", "before")
-    with watching(cluster, *within(key)) as watcher:
-        assert watcher.batch() == []
-        cluster("put", key + "~outside", "unseen")
-        cluster("insert", key + "old", "lost", expect=NO)
-        cluster("put", key + "a", "one\ttab")
-        cluster("touch", key + "a", "--ttl", 1000)
-        cluster("delete", key + "a")
-        cluster("add", key + "n", 5)
-        cluster("load", "-", stdin=text_of((key + "b", ""), (key + "c", "3")))
-        cluster("take", *within(key))
-        cluster("delete-range", "--from", key + "c", "--to", key + "~~")
-        cluster("insert", key + "hold", "alice", "--ttl", 0.1)
-        assert watcher.until("expire", key + "hold") == [
-            ("put", key + "a", r"one\x09tab"), ("put", key + "a", r"one\x09tab"), ("delete", key + "a"),
-            ("put", key + "n", "5"), ("put", key + "b", ""), ("put", key + "c", "3"), ("delete", key + "b"),
-            ("delete-range", key + "c", key + "~"), ("put", key + "hold", "alice"), ("expire", key + "hold")]
-
-
-def test_the_rows_come_before_the_first_token(spread):
-    # Another test of this cluster claims the numbers that follow.
-    with watching(spread, "--with-rows", "--to", f"{ROWS:05}") as watcher:
-        rows = [line for line in watcher.batch() if line[1].isdigit()]
-    assert sorted(rows) == [("put", f"{row:05}", FILLER) for row in range(ROWS)]
-
-
-def test_a_token_resumes_exactly(cluster, key):
-    with watching(cluster, *within(key)) as first:
-        first.batch()
-        cluster("put", key, "seen")
-        first.until("put", key, "seen")
-    cluster("put", key, "missed")
-    for bounds in within(key), ():
-        with watching(cluster, *bounds, "--resume", first.token) as second:
-            assert second.batch() == [("put", key, "missed")]
 
 
 @pytest.mark.parametrize("whole_instants", [False, True])
@@ -122,19 +34,6 @@ def test_each_call_may_come_from_a_new_client(cluster, key, whole_instants):
             index.put(key, value)
             changes, token, *_ = next(index.watch(resume=token, whole_instants=whole_instants))
         assert [change.value for change in changes] == [value]
-
-
-def test_bad_input(cluster, spread, key):
-    with watching(cluster, *within(key)) as watcher:
-        watcher.batch()
-    token = watcher.token
-    for words, *flags in (("whole token", "--resume", token[:-1]), ("whole token", "--resume", "x"),
-                          ("empty", "--resume", ""), ("empty", "--resume", "-"),
-                          ("another range", "--resume", token, "--from", "a"),
-                          ("excludes", "--resume", token, "--with-rows"),
-                          ("empty", "--from", "b", "--to", "a"), ("too long", "--from", "a" * 1026)):
-        assert_one_sentence(cluster("watch", *flags, expect=BAD_INPUT), words)
-    assert_one_sentence(spread("watch", "--resume", token, expect=BAD_INPUT), "another cluster")
 
 
 def test_a_watcher_that_falls_behind_is_told_and_slows_no_writer(new_cluster):
@@ -200,12 +99,14 @@ def test_nothing_is_missed_while_servers_die_and_keys_move(new_cluster):
 
 def test_from_python(spread, key):
     with client_of(spread) as index:
-        began = time.monotonic()
         index.put(key + "a", "old", ttl=1000)
+        # A move may lengthen the hold, before the watch reads it or after.
+        end_before = index.get_entry(key + "a").expires_at
         watch = index.watch(prefix=key, with_rows=True, wait=0.05)
         first = next(watch)
-        end = pytest.approx(index.get_entry(key + "a").expires_at, abs=most_drift_s(began))
-        assert first.in_force and first.changes == [("put", f"{key}a".encode(), b"old", end, None, None)]
+        assert first.in_force and first.changes in (
+            [("put", f"{key}a".encode(), b"old", end, None, None)]
+            for end in (end_before, index.get_entry(key + "a").expires_at))
         assert next(watch).changes == []
         index.delete(key + "a")
         index.delete_range(key + "b", key + "c")
@@ -268,16 +169,3 @@ def test_the_manuals_program_keeps_a_copy(new_cluster):
             assert next(counts) == 0
         finally:
             program.kill()
-
-
-def test_read_only_credentials_will_do(locked, key):
-    with watching(locked.cluster, *within(key), credentials=locked.certs / "read-only") as watcher:
-        watcher.batch()
-        locked.cluster("put", key, "seen")
-        assert watcher.until("put", key, "seen") == [("put", key, "seen")]
-
-
-def test_the_benchmarks_watchers_see_every_timed_write(new_cluster):
-    run = new_cluster()("watch", "--keys", 100_000, "--watchers", 3, "--seconds", 1, "--json", program=BENCH)
-    figures = json.loads(run.stdout)
-    assert figures["watched_changes"] > 0 and figures["unseen_writes"] == figures["failed_watchers"] == 0

@@ -112,11 +112,7 @@ void allow_five_replicas(FaultModel& model, const RunKind& kind) {
   if (kind.replicas == RunKind::kFive || model.cluster.seed % 2 == 0) {
     model.cluster.replicas = balance::kMostReplicas;
   }
-  if (kind.lasting_fault == darken_zone_and_strike) {
-    model.cluster.zones = 3;
-    // The promised time is that of the usual timers.
-    model.cluster.server.replica.raft = {};
-  }
+  if (kind.lasting_fault == darken_zone_and_strike) model.cluster.zones = 3;
   if (kind.family != RunKind::kPassingFaults) return;
   model.faults.insert(model.faults.end(),
                       {"two disks rolled back while the third copy is down",
