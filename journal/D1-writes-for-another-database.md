@@ -20,4 +20,4 @@ The gateway refused the command, and forgot what the client had asked for.
 
 ## The attempt to break it
 
-After `SELECT 1`, a refused `MGET` closed the connection, in case it was phpredis's. redis-cli then connected again, into database 0, and deleted a key. Such a connection now gets the error instead.
+After `SELECT 1`, a refused `MGET` closed the connection, in case it was phpredis's. redis-cli then connected again, into database 0, and deleted a key. redis-cli now gets the error instead ([D15](D15-php-after-a-refused-select.md)).

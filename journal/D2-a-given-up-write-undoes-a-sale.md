@@ -27,5 +27,5 @@ One insertion in a hash table for each call, and up to about 24 MiB. A write aft
 ## The attempt to break it
 
 A tester of the gateway cut the network for 2 s in the middle of a pipeline. It ran on, and overwrote 24 of 30 later sales: a reply that was only queued counted as a sign of life.
-A connection that has been busy for 0.2 s now asks the kernel every 20 ms whether it is sending again, and is then stalled from the client's last acknowledgement (`SequencerTest.SoDoesOneWhoseRepliesAreBeingLost`).
+A connection that had been busy for 0.2 s then asked the kernel every 20 ms whether it was sending again. That had holes too, and [D14](D14-a-pipeline-in-a-cut-undoes-a-sale.md) replaced it.
 The same tester found that a long pipeline is refused after a pause of the gateway, even with no rival. That is a cost, and is in the manual.

@@ -1,6 +1,6 @@
 # D7: node-redis got bytes of other replies after its program had been busy
 
-**Status: partly fixed.** A client that is slow to read runs nothing more, but may take its replies whole.
+**Status: fixed, but for what is proved below.** A client that is slow to read runs nothing more, but may take its replies whole.
 
 ## How it showed
 
@@ -20,4 +20,5 @@ The timeout winds the conversation down, and the kernel's own timeout is lifted 
 
 ## What remains
 
-The bound on memory, a stop and a crash can still cut a reply.
+A reply that is larger than the sockets can be finished only if its client reads. A gateway that must stop, or keep its bound on memory, cannot wait for that without end, and one that crashes cannot wait at all.
+The client's next connection carries no sign of the half that it kept. So no server can prevent this, and Redis does not. node-redis 5 resets its decoder.

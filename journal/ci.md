@@ -61,3 +61,11 @@ The tests of real processes were also run in shuffled orders, once with ten at a
 
 Reading found tests that had to look before a restore had ended. They now let it run only for moments between looks.
 Four probes were reached in only 2 to 5 of 64 batches of 16 seeds, so any change could have lost one from the 4,096. Directed tests now require them. The fuzzers start from a fixed seed.
+
+## At release 0.8.0
+
+A run failed in `planted`, on a commit that had passed an hour before. The summary did not show why: it prints the first 30 lines with `FAILED`, and every caught bug had that word.
+The seeds replay exactly, so they were not the cause. The script kept the IDs of 37 background jobs, and waited for them minutes later. Bash forgets a job once another child gets its process ID, and a full run goes through all 32,768 many times.
+With a stub for the simulator and IDs that wrap quickly, the script failed with "is not a child of this shell", in just the lines that the summary hides. `xargs` now runs the checks, and passes there. That this was the cause is inferred, since the log is gone.
+
+A report of a sanitizer in any process now fails the run: all write to one folder. With GCC, only the summary of undefined behaviour goes there, and only with `print_summary`.

@@ -1,15 +1,18 @@
 """Once a gateway has answered a command on a key, no write to it that was given up earlier takes
 effect."""
 
+import contextlib
+import ctypes
 import signal
 import socket
 import struct
 import time
 
 import pytest
-from harness import pause_when, request_id, wait_until
+from harness import pause_when, process_state, request_id, wait_until
 
 SEATS = [f"seat{number:03}" for number in range(120)]
+SO_ATTACH_FILTER = 26
 
 
 def hold(number, seat):
@@ -153,3 +156,55 @@ def test_a_gateway_that_wakes_begins_no_write_of_a_client_that_has_left(cluster,
         paused.process.send_signal(signal.SIGCONT)
     assert late.read().startswith("REFUSED")
     assert other.wire()("GET", key) == "sold"
+
+
+@contextlib.contextmanager
+def briefly_paused(gateway):
+    pause_when(gateway.process, lambda: True)
+    try:
+        wait_until(lambda: process_state(gateway.process.pid) == "T")
+        yield
+    finally:
+        gateway.process.send_signal(signal.SIGCONT)
+
+
+def test_nor_does_one_that_wakes_soon_after_its_client_timed_out(cluster, new_gateway, key):
+    paused = warm_gateway(cluster, new_gateway)
+    late = paused.wire()
+    assert late("ECHO", "here") == "here"
+    with briefly_paused(paused):
+        late.send(("SET", key, "held"))
+        time.sleep(0.05)
+        late.socket.shutdown(socket.SHUT_WR)
+    assert late.read().startswith("REFUSED")
+
+
+def test_a_close_is_found_behind_a_pipeline_that_comes_late(cluster, new_gateway, key):
+    gateway = warm_gateway(cluster, new_gateway)
+    late, buyer = gateway.wire(), gateway.wire()
+    assert late("ECHO", "here") == "here"
+    assert buyer("SET", key, "sold") == "OK"
+    # More than the gateway's socket takes, and less than both sockets do.
+    with briefly_paused(gateway):
+        send_and_close(late, ("SET", key, "held"), *[("ECHO", "x" * 100)] * 4000)
+    assert late.read().startswith("REFUSED")
+    assert buyer("GET", key) == "sold"
+
+
+def lose_what_comes_to(wire):
+    keep_nothing = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
+    wire.socket.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(keep_nothing)))
+
+
+def test_a_pipeline_whose_replies_are_lost_does_not_undo_a_sale(cluster, new_gateway, key):
+    gateway = warm_gateway(cluster, new_gateway)
+    late, buyer = gateway.wire(), gateway.wire()
+    assert late("ECHO", "here") == "here"
+    lose_what_comes_to(late)
+    with briefly_paused(gateway):
+        late.send(*[("SET", key + "other", "held")] * 3, ("SET", key, "held"))
+        buyer.send(("SET", key, "sold"))
+    assert buyer.read() == "OK"
+    time.sleep(1.5)
+    assert buyer("GET", key) == "sold"
+    reset(late)

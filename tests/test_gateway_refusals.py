@@ -112,6 +112,30 @@ def with_subclass(gateway, key, body):
         {body}""", key]
 
 
+def test_php_throws_at_a_refused_read_after_a_refused_select(gateway, key):
+    body = """foreach ([fn() => $redis->mget([$key]), fn() => $redis->scan($cursor)] as $read) {
+            $redis->select(16);
+            show($read);
+        }"""
+    assert output_of(*with_subclass(gateway, key, body)).split() == ['"threw"'] * 2
+
+
+def test_php_throws_at_a_transaction_of_reads_in_a_pipeline(gateway, key):
+    body = f"""$plain = new Redis();
+        $plain->connect('127.0.0.1', {gateway.port});
+        foreach ([$redis, $plain] as $each) show(fn() => $each->pipeline()->multi()->get($key)->exec()->exec());"""
+    assert output_of(*with_subclass(gateway, key, body)).split() == ['"threw"'] * 2
+
+
+def test_a_locked_php_session_fails_at_its_start(gateway):
+    program = """session_id('buyer');
+        try { echo json_encode(session_start()); } catch (RedisException $error) { echo $error->getMessage(); }"""
+    php = ["php", "-dsession.save_handler=redis", f"-dsession.save_path=tcp://127.0.0.1:{gateway.port}"]
+    assert "locking_enabled" in output_of(*php, "-dredis.session.locking_enabled=1", "-r", program)
+    assert gateway.wire()("GET", "PHPREDIS_SESSION:buyer_LOCK") is None
+    assert output_of(*php, "-r", program) == "true"
+
+
 def test_a_php_pipeline_gets_its_own_replies_after_a_restart(gateway, key):
     body = """show(fn() => 'ready');
         fgets(STDIN);

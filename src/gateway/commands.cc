@@ -68,7 +68,7 @@ bool is_another_library(std::string_view name) {
 // phpredis does not name itself, but it speaks only RESP2, and spells its commands in capitals.
 bool might_be_phpredis(std::string_view name, const Context& context) {
   return context.protocol == Protocol::kResp2 && std::ranges::none_of(name, absl::ascii_islower) &&
-         !is_another_library(context.library);
+         !is_another_library(context.library) && !context.has_asked_for_docs;
 }
 
 // At an error in reply to one of these, phpredis does not throw. Its mget() and keys() return
@@ -77,8 +77,7 @@ bool might_be_phpredis(std::string_view name, const Context& context) {
 bool might_mislead_phpredis(std::string_view name, const Context& context) {
   constexpr auto kNames =
       std::to_array<std::string_view>({"MGET", "KEYS", "SCAN", "HSCAN", "SSCAN", "ZSCAN"});
-  // A client that lost its connection might come back to database 0.
-  if (!might_be_phpredis(name, context) || context.wants_other_database) return false;
+  if (!might_be_phpredis(name, context)) return false;
   if (context.transaction) return name == "EXEC" && !context.transaction->has_had_error;
   return std::ranges::count(kNames, name) > 0 ||
          (find_command(name) == nullptr && is_among(name, kMissingWithSilentErrors));
@@ -141,6 +140,21 @@ void check_prefixes(const Job& job, const Prefixes* prefixes) {
   }
 }
 
+// phpredis releases a session's lock by a script. If that fails, later requests report their
+// sessions as saved, and store nothing. It does throw at this refusal.
+void check_session_lock(std::string_view name, const Job& job, const Context& context) {
+  if (name != "SET" || !might_be_phpredis(name, context)) return;
+  const Call& call = job.calls.front();
+  if (call.kind != Call::Kind::kInsert || !call.key.ends_with("_LOCK")) return;
+  // Its value is the host's name, a bar, and the process's ID.
+  const size_t bar = call.value.rfind('|');
+  uint32_t process = 0;
+  if (bar == std::string::npos || !absl::SimpleAtoi(call.value.substr(bar + 1), &process)) return;
+  throw unsupported(
+      "PHP could never release this session's lock, since roamtree runs no scripts; turn "
+      "redis.session.locking_enabled off.");
+}
+
 void check_access(const Command& command, const Context& context) {
   if (context.wants_other_database && (command.access == kRead || command.access == kWrite)) {
     throw unsupported(
@@ -188,6 +202,7 @@ Job plan_next_command(Arguments& arguments, Context& context) {
   }
   check_access(*command, context);
   Job job = command->plan(arguments, context);
+  check_session_lock(name, job, context);
   check_prefixes(job, context.shared_state.settings.prefixes.get());
   return job;
 }

@@ -56,6 +56,8 @@ struct Context {
   std::string name;
   // The client's library, if it has named itself with CLIENT SETINFO.
   std::string library;
+  // redis-cli does not name itself, but it begins with COMMAND DOCS.
+  bool has_asked_for_docs = false;
 
   bool authenticated = shared_state.settings.password.empty();
   int wrong_passwords = 0;

@@ -12,8 +12,6 @@ constexpr Duration kLinger = 1s;
 // it begins to read, it opens another, and waits there for the reply until its read timeout.
 constexpr Duration kPauseAfterFailedScan = 500ms;
 
-// More than sockets can hold. A client that sends this much without reading is not merely paused.
-constexpr size_t kMostBytesFromSlowReader = 16 << 20;
 // The most commands that a turn reads from one connection, since a short one can have a long reply.
 constexpr size_t kCommandsPerTurn = 256;
 // A stranger can have many connections, so each is read less.
@@ -49,25 +47,27 @@ bool Connection::serve(std::span<char> buffer, Instant now) {
     was_backed_up = conversation_.is_backed_up();
     write(now);
   }
+  // A client that sends more than sockets hold, without reading, is not merely paused.
   if (stream_->is_broken() || (stream_->has_output_ended() && stream_->has_input_ended()) ||
-      (is_slow_reader_ && discarded_bytes_ > kMostBytesFromSlowReader)) {
+      (is_slow_reader_ && discarded_bytes_ > kBeyondSocketsBytes)) {
     drop();
     return false;
   }
   if (has_commands_left) return true;
   if (was_backed_up && !conversation_.is_backed_up()) return true;
-  return stream_->may_read() && (conversation_.wants_input() || discards_input());
+  return stream_->may_read() && (wants_input(now) || discards_input());
+}
+
+bool Connection::wants_input(Instant now) const {
+  return conversation_.wants_input() || caller_.presence.reads_ahead(now);
 }
 
 bool Connection::converse(std::span<char> buffer, Instant now) {
-  const size_t bytes = conversation_.wants_input() ? read(buffer) : 0;
+  const size_t bytes = wants_input(now) ? read(buffer) : 0;
   if (stream_->is_broken()) return false;
   if (bytes > 0 && caller_.presence.was_silent(now)) stream_->acknowledge_now();
   const bool has_unread = stream_->may_read();
   caller_.presence.note_input(now, bytes, has_unread);
-  if (caller_.presence.is_due_for_a_look(now)) {
-    if (const auto time = stream_->time_cut_off()) caller_.presence.note_cut(now, now - *time);
-  }
   conversation_.note_unread_input(has_unread);
   const size_t output_before = conversation_.output().size();
   const bool has_commands_left = conversation_.advance(kCommandsPerTurn);
@@ -116,8 +116,9 @@ bool Connection::is_stranger() const {
 
 std::optional<Departure> Connection::departure() const {
   if (!stream_ || stream_->is_broken()) return Departure::kGone;
-  if (stream_->has_hung_up() || stream_->has_input_ended()) return Departure::kHungUp;
-  return std::nullopt;
+  if (!stream_->has_hung_up() && !stream_->has_input_ended()) return std::nullopt;
+  const bool has_waited = !caller_.presence.has_departed() && stream_->has_waited_since_sending();
+  return has_waited ? Departure::kHungUpAfterWaiting : Departure::kHungUp;
 }
 
 bool Connection::enforce_timeouts(Instant now) {

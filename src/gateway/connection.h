@@ -57,6 +57,7 @@ class Connection {
   bool waits_to_end = false;
 
  private:
+  bool wants_input(Instant now) const;
   // Returns how many bytes it read.
   size_t read(std::span<char> buffer);
   // Returns whether commands are left to read at once.

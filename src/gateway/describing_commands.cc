@@ -172,6 +172,7 @@ Job config(Arguments& arguments, Context& context) {
 }
 
 Job describe_commands(Arguments& arguments, Context& context) {
+  context.has_asked_for_docs |= arguments.left() == 1 && arguments.peek() == "DOCS";
   return {.reply = answer_command(arguments, context.protocol)};
 }
 

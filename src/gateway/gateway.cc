@@ -214,11 +214,12 @@ void Gateway::admit(net::Descriptor socket, std::string host) {
   // The kernel's ticks would date a script's connection before the end of its last one.
   const bool has_waited = arrival.age >= kTimeForDeparted;
   const Instant made_at = now - arrival.age;
-  Presence presence(has_waited ? made_at : std::max(made_at, none_waited_at_), arrival.round_trip);
-  if (arrival.age >= kPause) presence.note_pause(now);
   Stream stream =
       tls_ ? Stream(std::move(socket), *tls_, *handshakes_, host, id) : Stream(std::move(socket));
-  Caller caller{id, presence, stream.close_detector()};
+  Presence presence(has_waited ? made_at : std::max(made_at, none_waited_at_), arrival.round_trip,
+                    stream.acknowledgement_detector());
+  if (arrival.age >= kPause) presence.note_pause(now);
+  Caller caller{id, presence, stream.close_detector(), [this, id] { due_.push_back(id); }};
   connections_[id] = std::make_unique<Connection>(std::move(stream), std::move(host), shared_state_,
                                                   std::move(caller), sequencer_, now);
   count(id, *connections_[id], now);

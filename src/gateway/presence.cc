@@ -1,6 +1,7 @@
 #include "gateway/presence.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace roamtree::gateway {
 namespace {
@@ -9,7 +10,6 @@ namespace {
 constexpr Duration kStall = 1s;
 // TCP sends nothing again sooner, so a command that comes after a shorter silence was never lost.
 constexpr Duration kLeastRetransmission = 200ms;
-constexpr Duration kTimeBetweenLooks = 20ms;
 // A write is held for this many round trips, and some time for a proxy to pass a close on.
 constexpr int kRoundTripsToHold = 4;
 constexpr Duration kLeastHold = 5ms;
@@ -21,18 +21,35 @@ constexpr size_t kBacklogBytes = 32 << 10;
 
 }  // namespace
 
-Presence::Presence(Instant opened_at, Duration round_trip)
+Presence::Presence(Instant opened_at, Duration round_trip,
+                   std::function<bool()> has_acknowledged_all)
     : hold_time_(std::min(kLeastHold + kRoundTripsToHold * round_trip, kMostHold)),
+      has_acknowledged_all_(std::move(has_acknowledged_all)),
+      heard_at_(opened_at),
       replied_at_(opened_at),
       unconfirmed_(opened_at),
       confirmed_(opened_at) {}
 
 void Presence::note_input(Instant now, size_t bytes, bool has_unread) {
-  if (bytes > 0) busy_since_ = std::min(busy_since_, now);
+  if (bytes > 0 && busy_since_ == kNever) {
+    busy_since_ = now;
+    // So short a burst has been read to its end.
+    if (bytes < kSegmentBytes && !departure_) heard_at_ = now;
+  }
   input_bytes_ += bytes;
   // A socket that was full may be empty for a round trip, though its sender has more.
   if (bytes > 0) is_backlogged_ = bytes >= kBacklogBytes;
   is_backlogged_ |= has_unread && input_bytes_ >= kSegmentBytes;
+
+  has_unread_ = has_unread;
+  run_bytes_ += bytes;
+  if (has_unread || run_bytes_ == 0) return;
+  // What a closed socket still holds comes in whole segments, up to its last. So a client that
+  // keeps sending does not prolong its burst once it has sent less.
+  const bool is_short = std::exchange(run_bytes_, 0) < kSegmentBytes;
+  if (has_sender_caught_up_ || (is_short && now >= burst_ends_at_)) return;
+  burst_ends_at_ = now + hold_time_;
+  has_sender_caught_up_ = is_short;
 }
 
 void Presence::note_reply(Instant now) {
@@ -51,21 +68,13 @@ void Presence::note_reply(Instant now) {
   pause_counts_until_ = Instant::min();
 }
 
-bool Presence::is_due_for_a_look(Instant now) {
-  if (now < look_at_ || now - kLeastRetransmission < busy_since_) return false;
-  look_at_ = now + kTimeBetweenLooks;
-  return true;
-}
-
-void Presence::note_cut(Instant now, Instant last_heard_at) {
-  stall_began_ = std::min(stalled_since(now), last_heard_at);
-  stall_counts_until_ = now + kStall;
-}
-
 void Presence::note_idle() {
   busy_since_ = kNever;
   input_bytes_ = 0;
   is_backlogged_ = false;
+  burst_ends_at_ = Instant::min();
+  has_sender_caught_up_ = false;
+  seeks_close_ = false;
   stall_counts_until_ = Instant::min();
 }
 
@@ -75,6 +84,7 @@ bool Presence::note_departure(Instant now, Departure departure) {
   const bool is_first = !departure_;
   if (is_first) {
     departed_after_ = known_open_at(now);
+    departed_by_ = now;
     departure_ = now < gap_counts_until_ ? Departure::kGone : departure;
   } else if (departure == Departure::kGone) {
     departure_ = departure;
@@ -82,18 +92,41 @@ bool Presence::note_departure(Instant now, Departure departure) {
   return is_first;
 }
 
-Presence::Verdict Presence::judge_write(Instant now,
-                                        absl::FunctionRef<bool(Instant)> is_used_since) const {
-  if (departure_) {
-    const bool is_old = departure_ == Departure::kGone || now - replied_at_ >= kTimeForDeparted;
-    return is_old || is_used_since(departed_after_) ? Verdict::kRefuse : Verdict::kBegin;
-  }
+Presence::Verdict Presence::judge_write(Instant now, Duration held_for, IsUsedSince is_used_since) {
+  if (departure_) return judge_departed(now, is_used_since);
   const Instant stall = stalled_since(now);
   if (stall != kNever && is_used_since(stall)) return Verdict::kRefuse;
   if (is_backlogged_ && now < pause_counts_until_) return Verdict::kRefuse;
 
-  if (was_silent(now)) return Verdict::kHold;
-  return is_backlogged_ && is_used_since(known_open_at(now)) ? Verdict::kHold : Verdict::kBegin;
+  if (may_burst_hide_close(now) && is_used_since(known_open_at(now))) {
+    seeks_close_ = true;
+    return Verdict::kHoldAndReadAhead;
+  }
+  if (held_for < hold_time_ &&
+      (was_silent(now) || (is_backlogged_ && is_used_since(known_open_at(now - held_for))))) {
+    return Verdict::kHold;
+  }
+  return is_used_since(heard_at_) ? begin_once_acknowledged() : Verdict::kBegin;
+}
+
+Presence::Verdict Presence::judge_departed(Instant now, IsUsedSince is_used_since) {
+  if (departure_ == Departure::kGone || now - replied_at_ >= kTimeForDeparted ||
+      (departure_ == Departure::kHungUpAfterWaiting && replied_at_ <= busy_since_) ||
+      is_used_since(departed_after_)) {
+    return Verdict::kRefuse;
+  }
+  return heard_at_ <= departed_by_ ? begin_once_acknowledged() : Verdict::kBegin;
+}
+
+Presence::Verdict Presence::begin_once_acknowledged() {
+  if (!has_acknowledged_all_()) return Verdict::kHold;
+  heard_at_ = std::max(heard_at_, replied_at_);
+  return Verdict::kBegin;
+}
+
+bool Presence::may_burst_hide_close(Instant now) const {
+  return (has_unread_ || now < burst_ends_at_) && replied_at_ <= busy_since_ &&
+         input_bytes_ < kBeyondSocketsBytes && (input_bytes_ >= kBacklogBytes || was_silent(now));
 }
 
 bool Presence::was_silent(Instant now) const {

@@ -6,26 +6,36 @@
 // close is stuck behind commands that have not been read. So **a close is dated by the earliest
 // that it can have happened,** and never by when it is noticed.
 //
-// The only evidence is a reply. A closed socket answers one with a reset, so a connection was open
-// at its last reply that has drawn none, or else when it was made. A client that has *hung up*, but
-// draws no reset, has only finished sending, and still wants its replies.
+// A closed socket answers a reply with a reset, and an open one acknowledges it. A client that has
+// *hung up*, but acknowledges, has only finished sending, and still wants its replies.
 //
-//  1. A client that has hung up begins no write once it has gone half a second with no reply, just
-//     before that or at any time after, since it may have used any other gateway meanwhile. Nor
-//     does it begin one whose key another connection has used since it was last known to be open.
-//  2. A connection is *stalled* once its commands have had no reply for a second, and until they
-//     have all been answered or replies have flowed for another. Its client has likely timed out.
-//     It begins no write whose key another connection has used since the stall began. A
-//     connection whose replies are being lost is stalled too, since a reset would be lost as well.
-//  3. A connection is *backlogged* while so much input is unread that a close could not get
-//     through. If it has become so during a pause of the gateway, it begins no write.
-//  4. Where a close or a reset may be just behind a write, the write is *held* for a few round
-//     trips, and then judged again.
+// The invariant: **a write whose key another connection has used begins only on evidence that its
+// own was open after that.** Until then it is *held*. There are two kinds of evidence.
+//
+//  1. The client has acknowledged every reply. Other packets show nothing, since a closed socket
+//     still sends what it holds.
+//  2. Before the first reply to a burst of commands, nothing could draw a reset. So the burst is
+//     read to its end, where the close would be, or beyond what a closed socket can hold.
+//
+// After a silence, or while the connection is *backlogged* with so much input that a close could
+// not get through, a write also waits a few round trips for a close or a reset that is on its way.
+//
+// A proxy acknowledges for a client that has left, and no gateway sees another's keys being used.
+// So these writes are refused without asking for evidence:
+//
+//  3. Those of a client that has hung up, if another connection has used the key since its last
+//     reply, or it has gone half a second with no reply, just before that or at any time after. If
+//     it waited before it hung up, as for a timeout, also those that no reply has preceded.
+//  4. Those of a *stalled* connection, if another has used the key since the stall began. It is
+//     stalled once its commands have had no reply for a second, and until they have all been
+//     answered or replies have flowed for another.
+//  5. Those of a connection that has become backlogged during a pause of the gateway.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
 #include <cstddef>
+#include <functional>
 #include <optional>
 
 #include "base/clock.h"
@@ -36,20 +46,23 @@ namespace roamtree::gateway {
 // sends a command and closes its side, and is shorter than a client's usual read timeout.
 inline constexpr Duration kTimeForDeparted = 500ms;
 
-enum class Departure { kHungUp, kGone };
+// More than the sockets at both ends of a connection can hold.
+inline constexpr size_t kBeyondSocketsBytes = 16 << 20;
+
+enum class Departure { kHungUp, kHungUpAfterWaiting, kGone };
 
 class Presence {
  public:
-  enum class Verdict { kBegin, kHold, kRefuse };
+  enum class Verdict { kBegin, kHold, kHoldAndReadAhead, kRefuse };
+  // Tells whether another connection has used a write's key since a time.
+  using IsUsedSince = absl::FunctionRef<bool(Instant)>;
 
-  Presence(Instant opened_at, Duration round_trip);
+  // `has_acknowledged_all` asks the kernel about the replies that have been sent.
+  Presence(Instant opened_at, Duration round_trip, std::function<bool()> has_acknowledged_all);
 
   // Call it after each chance to read, even if that gave no bytes.
   void note_input(Instant now, size_t bytes, bool has_unread);
   void note_reply(Instant now);
-  // Whether to ask the kernel now if replies are being lost. If they are, call `note_cut`.
-  bool is_due_for_a_look(Instant now);
-  void note_cut(Instant now, Instant last_heard_at);
   // Every command that has arrived has been answered.
   void note_idle();
   // The gateway has just woken from a pause.
@@ -57,12 +70,11 @@ class Presence {
   // Returns whether it is the first.
   bool note_departure(Instant now, Departure departure);
 
-  // `is_used_since` tells whether another connection has used the write's key since a time.
-  Verdict judge_write(Instant now, absl::FunctionRef<bool(Instant)> is_used_since) const;
+  Verdict judge_write(Instant now, Duration held_for, IsUsedSince is_used_since);
+  // Whether to read input for which the conversation has no use yet.
+  bool reads_ahead(Instant now) const { return seeks_close_ && may_burst_hide_close(now); }
   // Whether input that comes now may have been lost and sent again, with a close behind it.
   bool was_silent(Instant now) const;
-  // How long a close or a reset may take to arrive, if no packet is lost.
-  Duration hold_time() const { return hold_time_; }
   bool has_departed() const { return departure_.has_value(); }
   // Whether the client has left, or could leave without the gateway hearing of it soon.
   bool may_have_left(Instant now) const {
@@ -70,11 +82,19 @@ class Presence {
   }
 
  private:
+  Verdict judge_departed(Instant now, IsUsedSince is_used_since);
+  Verdict begin_once_acknowledged();
+  bool may_burst_hide_close(Instant now) const;
+  // The last reply that has had time to draw a reset, if no packet was lost.
   Instant known_open_at(Instant now) const;
   // Returns kNever if the connection is not stalled.
   Instant stalled_since(Instant now) const;
 
+  // How long a close or a reset may take to arrive, if no packet is lost.
   const Duration hold_time_;
+  std::function<bool()> has_acknowledged_all_;
+  // Uses before this need no more evidence.
+  Instant heard_at_;
   // The times of three replies: the last, one that waits out `hold_time_`, and one that has.
   Instant replied_at_;
   Instant unconfirmed_;
@@ -86,13 +106,20 @@ class Presence {
   Instant busy_since_ = kNever;
   size_t input_bytes_ = 0;
   bool is_backlogged_ = false;
+  bool has_unread_ = false;
+  // What has been read since the socket was last empty.
+  size_t run_bytes_ = 0;
+  // When the burst counts as over, unless another whole segment comes first.
+  Instant burst_ends_at_ = Instant::min();
+  bool has_sender_caught_up_ = false;
+  bool seeks_close_ = false;
   Instant stall_began_ = kNever;
   Instant stall_counts_until_ = Instant::min();
   Instant pause_counts_until_ = Instant::min();
-  Instant look_at_ = Instant::min();
 
   std::optional<Departure> departure_;
   Instant departed_after_ = kNever;
+  Instant departed_by_ = kNever;
 };
 
 }  // namespace roamtree::gateway

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kLateAfter = 100ms;
 // The library asks about a slow write far more often than the kernel need be asked.
 constexpr Duration kTimeBetweenChecks = 50ms;
+// No event tells of an acknowledgement.
+constexpr Duration kTimeBetweenJudgements = 1ms;
 
 Result refusal(std::string message) {
   return {.outcome = Outcome::kRefused, .message = std::move(message)};
@@ -17,7 +19,7 @@ Result refusal(std::string message) {
 
 }  // namespace
 
-void Sequencer::add(const Caller& caller, Ticket ticket, Call call) {
+void Sequencer::add(Caller& caller, Ticket ticket, Call call) {
   added_.push_back(
       {.origin = {caller.connection, ticket}, .call = std::move(call), .caller = &caller});
 }
@@ -33,7 +35,8 @@ void Sequencer::start_added() {
   const Instant now = clock_.now();
   note_slow_writes(now);
   for (Waiting& waiting : std::exchange(added_, {})) {
-    waiting.origin.number = ++last_number_;
+    if (!has_its_place(waiting)) waiting.origin.number = ++last_number_;
+    waiting.held_since = std::min(waiting.held_since, now);
     waiting.since = now;
     judge(std::move(waiting));
   }
@@ -48,28 +51,36 @@ void Sequencer::note_slow_writes(Instant now) {
 }
 
 void Sequencer::judge(Waiting waiting) {
-  if (waiting.call.is_write()) {
-    const Presence& presence = waiting.caller->presence;
-    const Presence::Verdict verdict = presence.judge_write(waiting.since, [&](Instant time) {
-      return uses_.by_another_since(time, waiting.origin.connection, waiting.call.key);
-    });
-    if (verdict == Presence::Verdict::kRefuse) {
-      return refuse_(waiting.origin,
-                     refusal(presence.has_departed()
-                                 ? "Not run, because this connection had been closed, and the key "
-                                   "may have been used since; read the replies before you close."
-                                 : "Not run, because it waited so long that it may have been given "
-                                   "up, and the key may have been used since."));
-    }
-    if (verdict == Presence::Verdict::kHold && !std::exchange(waiting.was_held, true)) {
-      const Instant due = waiting.since + presence.hold_time();
-      held_.emplace(due, std::move(waiting));
-      return;
-    }
-    add_write(waiting);
-  }
+  if (waiting.call.is_write() && !admit_write(waiting)) return;
   uses_.note(waiting.since, waiting.origin.connection, waiting.call);
   start_or_wait(std::move(waiting), std::nullopt);
+}
+
+bool Sequencer::admit_write(Waiting& waiting) {
+  using enum Presence::Verdict;
+  Presence& presence = waiting.caller->presence;
+  const Instant now = waiting.since;
+  const Duration held_for = now - waiting.held_since;
+  const Presence::Verdict verdict = presence.judge_write(now, held_for, [&](Instant time) {
+    return uses_.by_another_since(time, waiting.origin.connection, waiting.call.key);
+  });
+  if (verdict == kRefuse || (verdict != kBegin && held_for >= timeout_)) {
+    refuse_(waiting.origin,
+            refusal(presence.has_departed()
+                        ? "Not run, because this connection had been closed, and the key may have "
+                          "been used since; read the replies before you close."
+                        : "Not run, because it waited so long that it may have been given up, and "
+                          "the key may have been used since."));
+    return false;
+  }
+  // A close that is stuck can be older than the evidence, so later calls wait for a held write too.
+  if ((verdict == kBegin || presence.may_have_left(now)) && !has_its_place(waiting)) {
+    add_write(waiting);
+  }
+  if (verdict == kBegin) return true;
+  if (verdict == kHoldAndReadAhead) waiting.caller->wake();
+  held_.emplace(now + kTimeBetweenJudgements, std::move(waiting));
+  return false;
 }
 
 void Sequencer::add_write(Waiting& waiting) {

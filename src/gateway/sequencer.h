@@ -39,6 +39,8 @@ struct Caller {
   // Asks the kernel whether the client has closed. It is called on the library's thread, which may
   // wake from a pause before the gateway's does.
   std::function<bool()> has_closed;
+  // Has the connection served soon.
+  std::function<void()> wake;
 };
 
 // Names a call among those of all connections.
@@ -60,7 +62,7 @@ class Sequencer {
       : timeout_(timeout), clock_(clock), start_(std::move(start)), refuse_(std::move(refuse)) {}
 
   // The caller must stay where it is until the call has ended.
-  void add(const Caller& caller, Ticket ticket, Call call);
+  void add(Caller& caller, Ticket ticket, Call call);
   bool has_added() const { return !added_.empty(); }
   // When a write that is held is next due. Call `release_held` then, before a poll.
   Instant next_due() const { return held_.empty() ? kNever : held_.begin()->first; }
@@ -76,11 +78,12 @@ class Sequencer {
   struct Waiting {
     Origin origin;
     Call call;
-    const Caller* caller = nullptr;
-    bool was_held = false;
+    Caller* caller = nullptr;
+    // When it was first judged, and last.
+    Instant held_since = kNever;
     Instant since{};
   };
-  // A write that is running, or waits for another.
+  // A write that is running, waits for another, or is held while its client may have left.
   struct Write {
     uint64_t connection = 0;
     std::string key;
@@ -92,6 +95,11 @@ class Sequencer {
 
   void note_slow_writes(Instant now);
   void judge(Waiting waiting);
+  // Returns whether the write may begin. Otherwise it has been refused, or is held.
+  bool admit_write(Waiting& waiting);
+  bool has_its_place(const Waiting& waiting) const {
+    return waiting.held_since != kNever && writes_.contains(waiting.origin.number);
+  }
   void add_write(Waiting& waiting);
   void start_or_wait(Waiting waiting, Timeout timeout);
   // Returns null if the call need not wait.

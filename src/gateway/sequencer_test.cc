@@ -16,13 +16,23 @@ class SequencerTest : public testing::Test, private Clock {
  protected:
   // A connection is made when it is first named.
   Caller& caller(uint64_t connection) {
-    Caller fresh{connection, Presence(time, 1ms), [this] { return kernel_has_seen_close; }};
+    Caller fresh{connection, Presence(time, 1ms, [this] { return replies_arrive; }),
+                 [this] { return kernel_has_seen_close; }, [] {}};
     return callers.try_emplace(connection, std::move(fresh)).first->second;
   }
+  void pass(Duration length) {
+    for (const Instant until = time + length; time < until;) {
+      time += 1ms;
+      sequencer.release_held();
+      sequencer.start_added();
+    }
+  }
   void wait_out_holds() {
-    time = sequencer.next_due();
-    sequencer.release_held();
-    sequencer.start_added();
+    while (sequencer.next_due() != kNever) pass(1ms);
+  }
+  void read_elsewhere(const std::string& key) {
+    send(9, {kGet, key, "read"});
+    end("read");
   }
   void send(uint64_t connection, Call call) {
     sequencer.add(caller(connection), {}, std::move(call));
@@ -46,6 +56,7 @@ class SequencerTest : public testing::Test, private Clock {
   std::map<std::string, Running> running;
   std::map<uint64_t, Caller> callers;
   bool kernel_has_seen_close = false;
+  bool replies_arrive = true;
   size_t refused = 0;
   Instant time{};
   Sequencer sequencer{10s, *this,
@@ -155,17 +166,83 @@ TEST_F(SequencerTest, AStalledConnectionWritesOnlyKeysThatNobodyElseHasUsedSince
 
 TEST_F(SequencerTest, SoDoesOneWhoseRepliesAreBeingLost) {
   Presence& presence = caller(1).presence;
-  const Instant cut_at = time;
+  replies_arrive = false;
   presence.note_input(time, 100, false);
-  for (; time < cut_at + 2s; time += 1ms) {
-    presence.note_reply(time);
-    if (presence.is_due_for_a_look(time)) presence.note_cut(time, cut_at);
-  }
-  send(2, {kGet, "seat", "read"});
-  end("read");
+  for (; time < Instant(20ms); time += 1ms) presence.note_reply(time);
+  read_elsewhere("seat");
+  for (; time < Instant(60ms); time += 1ms) presence.note_reply(time);
   send(1, {kPut, "seat", "held"});
   send(1, {kPut, "aisle", "unused"});
+  wait_out_holds();
   EXPECT_THAT(names(), ElementsAre("unused"));
+  EXPECT_EQ(refused, 1);
+}
+
+TEST_F(SequencerTest, AWriteToAUsedKeyBeginsOnceTheReplyBeforeItIsAcknowledged) {
+  caller(1).presence.note_input(time, 100, false);
+  replies_arrive = false;
+  time += 1ms;
+  caller(1).presence.note_reply(time);
+  read_elsewhere("seat");
+  send(1, {kPut, "seat", "held"});
+  pass(40ms);
+  EXPECT_THAT(names(), IsEmpty());
+  replies_arrive = true;
+  pass(1ms);
+  EXPECT_THAT(names(), ElementsAre("held"));
+}
+
+TEST_F(SequencerTest, ABurstIsReadToItsEndBeforeItsFirstWriteToAUsedKey) {
+  Presence& presence = caller(1).presence;
+  time += 2s;
+  read_elsewhere("seat");
+  time += 1ms;
+  presence.note_input(time, 1448, false);
+  send(1, {kPut, "seat", "held"});
+  for (int segment = 0; segment < 100; segment++) {
+    pass(2ms);
+    EXPECT_TRUE(presence.reads_ahead(time));
+    presence.note_input(time, 1448, false);
+  }
+  sequencer.note_departure(caller(1), Departure::kHungUp);
+  wait_out_holds();
+  EXPECT_THAT(names(), IsEmpty());
+  EXPECT_EQ(refused, 1);
+}
+
+TEST_F(SequencerTest, AClientThatKeepsSendingIsNotHeldForThat) {
+  caller(1);
+  caller(2);
+  time += 2s;
+  read_elsewhere("seat");
+  for (const uint64_t connection : {1, 2})
+    caller(connection).presence.note_input(time, 4000, false);
+  send(1, {kPut, "seat", "trickle"});
+  send(2, {kPut, "seat", "flood"});
+  for (int turn = 0; turn < 20; turn++) {
+    caller(1).presence.note_input(time, turn == 3 ? 100 : 4000, false);
+    caller(2).presence.note_input(time, 1 << 20, true);
+    pass(1ms);
+  }
+  end("flood");
+  EXPECT_THAT(names(), ElementsAre("trickle"));
+}
+
+TEST_F(SequencerTest, AClientThatWaitedBeforeItHungUpBeginsNoWriteUntilItAcknowledgesAReply) {
+  for (const uint64_t connection : {1, 2}) caller(connection).presence.note_input(time, 100, false);
+  replies_arrive = false;
+  time += 50ms;
+  for (const uint64_t connection : {1, 2}) {
+    sequencer.note_departure(caller(connection), Departure::kHungUpAfterWaiting);
+  }
+  caller(2).presence.note_reply(time);
+  send(1, {kPut, "seat", "first"});
+  send(2, {kPut, "aisle", "behind a reply"});
+  pass(10ms);
+  EXPECT_THAT(names(), IsEmpty());
+  replies_arrive = true;
+  wait_out_holds();
+  EXPECT_THAT(names(), ElementsAre("behind a reply"));
 }
 
 TEST_F(SequencerTest, AfterASilenceAWriteToAUsedKeyWaitsForACloseThatMayBeJustBehindIt) {

@@ -22,10 +22,10 @@ constexpr size_t kMostUnsentBytes = 4 * net::TlsSession::kRecordBytes;
 // The kernel counts a connection's age in ticks of at most this.
 constexpr Duration kKernelTick = 10ms;
 
-tcp_info info_of(const net::Descriptor& socket) {
+tcp_info info_of(int socket) {
   tcp_info info{};
   socklen_t size = sizeof info;
-  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
   return info;
 }
 
@@ -55,7 +55,7 @@ std::variant<TlsContext, std::string> make_tls_context(const Settings& settings)
 }
 
 Arrival arrival_of(const net::Descriptor& socket) {
-  const tcp_info info = info_of(socket);
+  const tcp_info info = info_of(socket.get());
   // Nothing has been sent, so this counts from the end of TCP's handshake. The client's end came
   // first: by up to the round trip, and by the seconds for which the handshake had to be repeated.
   const std::chrono::milliseconds queued(info.tcpi_last_data_sent);
@@ -174,11 +174,10 @@ void Stream::acknowledge_now() const {
   setsockopt(socket_.get(), IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
 }
 
-std::optional<Duration> Stream::time_cut_off() const {
-  const tcp_info info = info_of(socket_);
-  // One probe of a full window may merely be on its way.
-  if (info.tcpi_retransmits == 0 && info.tcpi_probes <= 1) return std::nullopt;
-  return std::chrono::milliseconds(info.tcpi_last_ack_recv);
+bool Stream::has_waited_since_sending() const {
+  const tcp_info info = info_of(socket_.get());
+  return std::chrono::milliseconds(info.tcpi_last_data_recv) >
+         std::chrono::milliseconds(info.tcpi_last_ack_recv) + kKernelTick;
 }
 
 bool Stream::wait_for_room(Duration silence) {
@@ -196,6 +195,14 @@ std::function<bool()> Stream::close_detector() const {
   return [socket = socket_.get()] {
     pollfd interest{.fd = socket, .events = POLLRDHUP};
     return poll(&interest, 1, 0) > 0;
+  };
+}
+
+std::function<bool()> Stream::acknowledgement_detector() const {
+  return [socket = socket_.get()] {
+    const tcp_info info = info_of(socket);
+    // Replies for which the client has no room are not on their way. Only probes are.
+    return info.tcpi_unacked == 0 && info.tcpi_probes == 0;
   };
 }
 

@@ -54,14 +54,16 @@ class Stream {
   // A sender that has lost packets holds its close back until its bytes are acknowledged, which the
   // kernel would put off for 40 ms.
   void acknowledge_now() const;
-  // How long the client has acknowledged nothing, if the kernel has had to send again meanwhile.
-  std::optional<Duration> time_cut_off() const;
+  // Whether the client's last packet, such as its close, came a while after its last data.
+  bool has_waited_since_sending() const;
   // Returns whether the kernel holds bytes for which the client has no room yet. Meanwhile, keeps
   // the kernel from ending the connection after `silence`, which would cut a reply short.
   bool wait_for_room(Duration silence);
   // Returns a function, for any thread, that tells whether the client has closed. Its answer means
   // nothing once the stream has been destroyed.
   std::function<bool()> close_detector() const;
+  // Likewise, whether the client has acknowledged all that is on its way.
+  std::function<bool()> acknowledgement_detector() const;
 
   bool may_read() const { return step_ ? step_->is_done() : may_read_; }
   bool has_hung_up() const { return hung_up_; }
