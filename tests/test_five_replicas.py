@@ -73,7 +73,6 @@ def test_two_lost_servers_are_replaced(new_fleet):
         fleet.kill(*map(fleet.at, members[:2]))
 
 
-@pytest.mark.sanitized
 def test_from_three_to_five_and_back_under_load(new_fleet):
     fleet = new_fleet(in_three_zones(6))
     with under_load(fleet) as load:
