@@ -1,6 +1,5 @@
 """A relay on real processes. One link stands for a crowd, which a small machine could not run."""
 
-import pytest
 from harness import POLICIES, wait_until
 from hostile import server_id
 
@@ -8,7 +7,6 @@ from hostile import server_id
 BURST = 5000
 
 
-@pytest.mark.sanitized
 def test_a_relay_answers_a_hot_leafs_reads_itself_and_never_with_an_old_value(locked, key):
     locked("read-write", "put", key, "first")
     home, group = locked.home_of(key)
