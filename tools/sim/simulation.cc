@@ -172,6 +172,8 @@ class Simulation {
   std::string suffer() {
     for (const client::EngineSettings& client : model_.clients) cluster_.add_client(client);
     workload_.start();
+    if (kind_.may_need_a_rescue() || kind_.family == RunKind::kAfterARescue)
+      watchers_.allow_lost_tokens();
     watchers_.start();
     backup_.start(workload_.keys());
     nemesis_.start();

@@ -16,14 +16,18 @@ constexpr size_t kMostWatchers = 3;
 constexpr Duration kLongestRest = 3s;
 // With small bounds a subscription may last only a second, and a longer rest rightly ends a watch.
 constexpr Duration kSafeRest = 500ms;
+// See docs/watching.md.
+constexpr Duration kTokenLife = 60s;
 
-bool subscriptions_outlast_rests() {
+Duration least_life_of_subscriptions() {
   const auto review = std::ranges::find_if(Bound::all(), [](const Bound* bound) {
     return bound->name().ends_with("between reviews of subscriptions");
   });
   RT_CHECK(review != Bound::all().end());
-  return std::chrono::milliseconds((*review)->value()) > 2 * kLongestRest;
+  return std::chrono::milliseconds((*review)->value());
 }
+
+bool subscriptions_outlast_rests() { return least_life_of_subscriptions() > 2 * kLongestRest; }
 
 }  // namespace
 
@@ -54,6 +58,8 @@ void Watchers::begin(Watcher& watcher, bool with_rows) {
   watcher.options.with_rows = with_rows;
   records_.push_back({.range = {watcher.options.from, watcher.options.to}, .with_rows = with_rows});
   watcher.record = &records_.back();
+  watcher.kept_changes.begin(cluster_);
+  watcher.token_dates_from = cluster_.now();
 }
 
 void Watchers::keep_calling(Watcher& watcher) {
@@ -76,14 +82,27 @@ void Watchers::call(Watcher& watcher) {
   const auto in_flight = std::make_shared<bool>();
   watcher.call = in_flight;
   watcher.client->host().post([this, &watcher, in_flight] {
-    watcher.client->engine().watch(watcher.options, [this, &watcher, in_flight](Watched watched) {
-      returned(watcher, std::move(watched));
-    });
+    watcher.client->engine().watch(
+        watcher.options, [this, &watcher, in_flight, called_at = cluster_.now()](Watched watched) {
+          returned(watcher, called_at, std::move(watched));
+        });
   });
 }
 
-void Watchers::returned(Watcher& watcher, Watched watched) {
+void Watchers::judge_falling_behind(Watcher& watcher) {
+  const Duration age = cluster_.now() - watcher.token_dates_from;
+  if (may_lose_tokens_ || age >= kTokenLife || least_life_of_subscriptions() < kTokenLife ||
+      !watcher.kept_changes.are_all_there(cluster_)) {
+    return;
+  }
+  lost_token_ =
+      fmt::format("watch: A token ended after {} ms, though every change was kept.\n", age / 1ms);
+  spdlog::info("{}", lost_token_);
+}
+
+void Watchers::returned(Watcher& watcher, Instant called_at, Watched watched) {
   RT_CHECK(watched.result.outcome != Outcome::kBadInput);
+  if (watched.result.outcome == Outcome::kNo) judge_falling_behind(watcher);
   if (std::exchange(watcher.wants_rows, false) || watched.result.outcome == Outcome::kNo) {
     spdlog::debug("A watcher has fallen behind");
     watcher.is_late |= expects_all_rows_ && watched.result.outcome == Outcome::kNo;
@@ -96,6 +115,8 @@ void Watchers::returned(Watcher& watcher, Watched watched) {
   }
   WatchRecord& record = *watcher.record;
   watcher.options.resume = std::exchange(watched.token, "");
+  watcher.kept_changes.note_groups(cluster_);
+  watcher.token_dates_from = called_at;
   if (watched.in_force) record.in_force_at = std::min(record.in_force_at, cluster_.now());
   if (!watched.changes.empty() || watched.is_instant) record.batches.push_back(std::move(watched));
 }
@@ -105,7 +126,7 @@ std::string Watchers::check() const {
     const std::string problem = check_watch(record, cluster_.history());
     if (!problem.empty()) return fmt::format("watch: {}\n", problem);
   }
-  return "";
+  return lost_token_;
 }
 
 bool Watchers::has_seen_everywhere(const WatchRecord& record, const std::string& value) const {

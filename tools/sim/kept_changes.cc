@@ -1,0 +1,56 @@
+#include "sim/kept_changes.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "home/leadership.h"
+
+namespace roamtree::sim {
+namespace {
+
+// The offsets that one replica's stream holds.
+struct Span {
+  uint64_t first = 0;
+  uint64_t end = 0;
+};
+
+std::map<GroupId, std::vector<Span>> spans_in(Cluster& cluster) {
+  std::map<GroupId, std::vector<Span>> spans;
+  for (SimulatedServer& server : cluster.servers()) {
+    if (!server.running()) continue;
+    for (const replica::Replica* replica : server.process().replicas().replicas()) {
+      const group::ChangeLog& log = home::group_of(*replica).stream().log();
+      spans[replica->group()].push_back({log.first_offset(), log.end().offset});
+    }
+  }
+  return spans;
+}
+
+uint64_t end_of(const std::vector<Span>& spans) {
+  return std::ranges::max(spans, {}, &Span::end).end;
+}
+
+}  // namespace
+
+void KeptChanges::begin(Cluster& cluster) {
+  beginnings_.clear();
+  for (const auto& [group, spans] : spans_in(cluster)) beginnings_[group] = end_of(spans);
+}
+
+void KeptChanges::note_groups(Cluster& cluster) {
+  for (const auto& [group, spans] : spans_in(cluster)) beginnings_.try_emplace(group, 0);
+}
+
+bool KeptChanges::are_all_there(Cluster& cluster) {
+  note_groups(cluster);
+  auto spans_by_group = spans_in(cluster);
+  return std::ranges::all_of(beginnings_, [&](const auto& beginning) {
+    const std::vector<Span>& spans = spans_by_group[beginning.first];
+    return std::ranges::any_of(spans, [&](const Span& span) {
+      return span.first <= beginning.second &&
+             span.end >= std::max(beginning.second, end_of(spans));
+    });
+  });
+}
+
+}  // namespace roamtree::sim
