@@ -23,23 +23,25 @@ def test_a_backup_moves_rows_and_expiry_times_to_another_cluster(new_cluster, tm
     old("put", "short", "v", "--ttl", 2)
 
     # Both clusters are spreading these rows over their groups, and a move may lengthen a hold.
-    def end_in_old():
-        return int(EXPIRY_TIME.search(old("dump", "--to", "m").stdout)[0]) / 1000
+    def end_in(cluster):
+        return int(EXPIRY_TIME.search(cluster("dump", "--to", "m").stdout)[0]) / 1000
 
-    end_before = end_in_old()
+    end_before = end_in(old)
     assert "as of" in old("backup", tmp_path / "backup").stderr
-    saved_end = min(end_before, end_in_old())
+    earliest, latest = sorted([end_before, end_in(old)])
     assert [file.name for file in tmp_path.iterdir()] == ["backup"]
     wait_until(lambda: old("get", "short", expect=None).returncode == NO)
 
     new("put", "row 00000", "overwritten")
     new("put", "other", "erased")
+    began = time.monotonic()
     new("restore", tmp_path / "backup", "--replace")
+    assert end_in(new) - latest <= time.monotonic() - began + 0.05
     new("get", "short", expect=NO)
     assert EXPIRY_TIME.sub("", new("dump").stdout) == EXPIRY_TIME.sub("", old("dump").stdout)
     assert new("ttl", "row 00000").stdout == "never\n"
     time_left = float(new("ttl", "long").stdout)
-    assert saved_end - time.time() - 0.01 < time_left < HOUR_S
+    assert earliest - time.time() - 0.01 < time_left < HOUR_S
 
 
 def test_a_restored_hold_that_does_not_move_keeps_its_expiry_time_exactly(new_cluster, tmp_path):

@@ -1,8 +1,8 @@
 // Watchers that run beside the workload, on its clients, and so share all their faults.
 //
 // Each calls `watch` again and again with the last token, now and then after a rest or on another
-// client. One that has fallen behind begins again, with the rows. That fails the run, unless
-// docs/watching.md gives a reason for it.
+// client. One that has fallen behind begins again, with the rows. That fails the run if its
+// token was young, and the servers have kept every change (kept_changes.h).
 #pragma once
 
 #include <deque>
