@@ -142,6 +142,9 @@ inline constexpr FeatureLevel kStreams{6};
 // relabelled holds apart from its changes (group/change_stream.h).
 inline constexpr FeatureLevel kKeyedStreams{7};
 
+// Watched keys leave a record in the stream of the group that adopts them.
+inline constexpr FeatureLevel kArrivalsInStreams{7};
+
 // A caller may have a range spread before its traffic comes (home/move/preparer.h).
 inline constexpr FeatureLevel kForecasts{6};
 

@@ -254,19 +254,25 @@ void ChangeStream::subscribe(const pb::Command::Subscribe& command) {
   if (command.is_review()) keep_only(std::exchange(renewed_, {}));
 }
 
-// A new subscription begins with a gap that is labelled with the time. So no cursor beyond it is
-// found in a group that has been restored to before it.
+// The gap is labelled with the time, so no cursor beyond it is found in a group that has been
+// restored to before it.
+void ChangeStream::log_dated_gap(const KeyRange& range) {
+  walk::Change gap = change_of_range(Kind::kGap, range);
+  gap.label = command_.now_ms;
+  std::string record;
+  walk::append_change(record, gap);
+  log_.append(record);
+}
+
+void ChangeStream::note_arrival(const KeyRange& range) {
+  if (level_ >= kArrivalsInStreams && is_any_subscribed(range)) log_dated_gap(range);
+}
+
 void ChangeStream::renew(const KeyRanges& ranges) {
   const KeyRanges before = subscribed_;
   add_subscription(renewed_, ranges, level_);
   add_subscription(subscribed_, renewed_, level_);
-  for (const KeyRange& added : difference_of(subscribed_, before)) {
-    walk::Change gap = change_of_range(Kind::kGap, added);
-    gap.label = command_.now_ms;
-    std::string record;
-    walk::append_change(record, gap);
-    log_.append(record);
-  }
+  for (const KeyRange& added : difference_of(subscribed_, before)) log_dated_gap(added);
 }
 
 void ChangeStream::end_subscriptions() {

@@ -18,6 +18,8 @@
 //  3. A cursor tells its reader nothing of the records before it but their size. Those may be of
 //     keys that it has no right to, and a plain hash would let it test guesses at their values. So
 //     a reader gets each digest only hashed with a secret, which the group logs with level 7.
+//  4. Keys that arrive leave a gap too. So a cursor at which the group had some keys is not found
+//     once it has gone back to before it got them.
 #pragma once
 
 #include <deque>
@@ -80,6 +82,8 @@ class ChangeStream final : public tree::RowObserver {
                     const KeyRange& range) override;
 
   // These are for commands that can no longer fail.
+  // Call this before `note_adoption`.
+  void note_arrival(const KeyRange& range);
   void take_secret(std::string_view secret);
   void subscribe(const pb::Command::Subscribe& command);
   void note_adoption(GroupId source, const pb::Slice& slice, uint64_t label);
@@ -97,6 +101,7 @@ class ChangeStream final : public tree::RowObserver {
   void add(const walk::Change& change);
   // Logs some of the retimes with which the list begins as one record. Returns how many it took.
   size_t attach_retimes(std::string_view& records);
+  void log_dated_gap(const KeyRange& range);
   void renew(const KeyRanges& ranges);
   void keep_only(KeyRanges kept);
 

@@ -84,7 +84,9 @@ TEST(ChangeStream, AMoveRetimesOnlyTheHoldsThatItShifts) {
     pb::Command offer = source.offer(target->id());
     shift_holds(*offer.mutable_adopt()->mutable_slice(), shift_ms);
     target.adopt(offer);
-    EXPECT_EQ(kinds_since(before, target), std::vector<Kind>(shift_ms != 0, Kind::kRetimedRange));
+    std::vector expected{Kind::kGap};
+    if (shift_ms != 0) expected.push_back(Kind::kRetimedRange);
+    EXPECT_EQ(kinds_since(before, target), expected);
     EXPECT_EQ(target->stream().log().attached_bytes() != 0, shift_ms != 0);
   }
 }

@@ -355,6 +355,7 @@ bool Group::adopt(const pb::Command::Adopt& adoption, tree::Edit& edit) {
       owned_branches_.add(edit, {.branch = branch, .epoch = slice.epoch(), .lent = slice.lent()});
   if (owned == nullptr) return false;
 
+  stream_.note_arrival(range);
   marks_.pass(slice.last_mark(), may_be_marked());
   retry_records_.commit_import(records, std::move(*request_id_table));
   if (slice.retention_ms() != 0) {

@@ -205,6 +205,19 @@ TEST_P(MarkHistory, AMarkDoesNotWaitForGroupsThatCannotStart) {
   elections.disarm();
 }
 
+TEST_P(MarkHistory, AWatcherOfKeysWhoseMoveIsUndoneFallsBehind) {
+  const GroupId target = cluster.owner_of("a1");
+  copy_disks();
+  ASSERT_EQ(cluster.move({"b1", "b2"}, target), "");
+  options = {.from = "b1", .to = "b2", .wait = 1s};
+  ASSERT_TRUE(next().in_force);
+  go_back();
+  bob.restart();
+  ASSERT_TRUE(bob.put("b1", "sold").ok());
+  alice.restart();
+  EXPECT_EQ(next().result.outcome, Outcome::kNo);
+}
+
 INSTANTIATE_TEST_SUITE_P(Adaptive, MarkHistory, testing::Values(Policy::kAdaptive));
 
 TEST(OneGroupsHistory, ItsLossIsNoticedThoughGroup0KeepsItsOwn) {
