@@ -99,6 +99,13 @@ def test_a_client_of_database_1_changes_no_key(gateway, key):
     assert gateway.wire()("GET", key) == "sold"
 
 
+@pytest.mark.parametrize("first", ["SELECT 1", "MULTI"])
+def test_a_command_that_is_too_large_does_not_free_later_ones_to_run(gateway, key, first):
+    assert gateway.wire()("SET", key, "sold") == "OK"
+    gateway.tool("redis-cli", stdin=f"{first}\nSET page {'x' * 1_200_000}\n" + f"DEL {key}\n" * 3)
+    assert gateway.wire()("GET", key) == "sold"
+
+
 def with_subclass(gateway, key, body):
     return ["php", "-r", f"""
         require '{SUBCLASS}';
@@ -168,3 +175,15 @@ def test_a_client_that_was_busy_for_long_gets_only_whole_replies(cluster, new_ga
     wire.replies.peek(1)
     time.sleep(4)
     assert wire.read() == ["x" * 16_000] * 1000
+
+
+def test_a_client_that_has_replies_unread_is_not_reset(gateway):
+    wire = gateway.wire()
+    wire.send(("ECHO", "unread"), ("QUIT",))
+    wire.replies.peek(1)
+    time.sleep(2.5)
+    # A closed socket would answer the first with a reset, which would fail the second.
+    for _ in range(2):
+        wire.send(("PING",))
+        time.sleep(0.1)
+    assert [wire.read(), wire.read()] == ["unread", "OK"] and wire.is_at_end()

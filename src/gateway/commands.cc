@@ -209,6 +209,8 @@ Job plan_next_command(Arguments& arguments, Context& context) {
 
 Job plan_for_fault(const RequestReader& reader, const Context& context) {
   const bool is_beyond_limits = reader.is_beyond_limits();
+  // A transaction fails only at its EXEC.
+  if (is_beyond_limits && context.transaction) return {.reply = reply::status("QUEUED")};
   return {.reply = reply::error(fmt::format(
               "{} Protocol error: {}", is_beyond_limits ? "UNSUPPORTED" : "ERR", reader.fault())),
           .fails_by_closing = is_beyond_limits && might_mislead_phpredis(reader.name(), context)};

@@ -5,8 +5,9 @@
 namespace roamtree::gateway {
 namespace {
 
-// Closing a socket with input unread resets it, and the client may lose its last replies. So the
-// client gets this long to read them and close first.
+// Closing a socket with input unread resets it, and the client may lose its last replies. So a
+// user keeps its socket until it closes it. A stranger, or any client of a gateway that is
+// stopping, gets this long.
 constexpr Duration kLinger = 1s;
 // The pause before a failed scan ends its connection. If phpredis finds the connection closed when
 // it begins to read, it opens another, and waits there for the reply until its read timeout.
@@ -121,7 +122,7 @@ std::optional<Departure> Connection::departure() const {
   return has_waited ? Departure::kHungUpAfterWaiting : Departure::kHungUp;
 }
 
-bool Connection::enforce_timeouts(Instant now) {
+bool Connection::enforce_timeouts(Instant now, bool is_stopping) {
   if (!stream_) return false;
   // A client keeps its place behind guessers for as long as it cares to wait.
   const bool is_kept_waiting = conversation_.waits_to_log_in() && !stream_->has_hung_up();
@@ -129,7 +130,10 @@ bool Connection::enforce_timeouts(Instant now) {
   const bool has_unsent = !is_stranger() && stream_->wait_for_room(client_timeout_);
   if (!waiting_since_) return false;
   if (stream_->has_output_ended()) {
-    if (has_unsent) waiting_since_ = now;
+    // Nothing shows how much of what has reached the client's kernel is still unread.
+    const bool may_be_reading =
+        !is_stranger() && !is_stopping && discarded_bytes_ <= kBeyondSocketsBytes;
+    if (has_unsent || may_be_reading) waiting_since_ = now;
     return now - *waiting_since_ > kLinger;
   }
   if (now - *waiting_since_ <= client_timeout_) return false;

@@ -33,7 +33,7 @@ class Connection {
   // Returns whether to drop a client that has taken too long to prove who it is, or to leave. One
   // that has taken too long to read only runs nothing more. It may still take its replies, since
   // some clients would carry half of one over to their next connection.
-  bool enforce_timeouts(Instant now);
+  bool enforce_timeouts(Instant now, bool is_stopping);
   bool is_slow_reader() const { return is_slow_reader_; }
   // Set once a scan has failed by closing. Serve the connection at that time, and it ends.
   std::optional<Instant> ends_at() const { return ends_at_; }

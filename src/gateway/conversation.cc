@@ -110,10 +110,13 @@ size_t Conversation::read_commands(size_t most) {
   size_t count = 0;
   for (; count < most && is_reading(); count++) {
     std::optional<Words> words = reader_.next(allowance(context_).command_bytes);
-    starved_ = !words;
+    starved_ = !words && !must_skip_fault();
     if (starved_) break;
     context_.shared_state.counters.commands++;
-    if (!context_.authenticated && may_log_in(*words)) {
+    if (!words) {
+      pipeline_.add(plan_for_fault(reader_, context_), 0);
+      reader_.skip_command();
+    } else if (!context_.authenticated && may_log_in(*words)) {
       login_ = std::move(words);
     } else {
       add(std::move(*words));
@@ -125,6 +128,12 @@ size_t Conversation::read_commands(size_t most) {
   }
   context_.closing = !reader_.fault().empty() || (starved_ && input_ended_);
   return count;
+}
+
+// A client such as redis-cli would connect again, and its next commands would then be run.
+bool Conversation::must_skip_fault() const {
+  return reader_.is_beyond_limits() && context_.authenticated &&
+         (context_.wants_other_database || context_.transaction);
 }
 
 void Conversation::add(Words words) {

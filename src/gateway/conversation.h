@@ -75,6 +75,7 @@ class Conversation {
   bool is_reading() const { return !is_closing() && !login_ && !pipeline_.is_full(); }
   // Returns how many it read.
   size_t read_commands(size_t most);
+  bool must_skip_fault() const;
   void add(Words words);
   void refuse_all_that_wait();
 

@@ -412,7 +412,7 @@ void Gateway::drop_overdue() {
   sweep_at_ = now + kSweepInterval;
   may_accept_ = static_cast<bool>(listener_);
   for (const auto& [id, connection] : connections_) {
-    if (connection->enforce_timeouts(now)) drop(id);
+    if (connection->enforce_timeouts(now, stopping_)) drop(id);
     if (connection->is_slow_reader()) due_.push_back(id);
   }
 }

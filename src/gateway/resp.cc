@@ -50,7 +50,23 @@ std::optional<Words> RequestReader::next(size_t max_bytes) {
   return std::nullopt;
 }
 
+void RequestReader::skip_command() {
+  fault_.clear();
+  is_beyond_limits_ = false;
+  words_ = Words();
+  is_skipping_ = true;
+}
+
+bool RequestReader::skip_bytes() {
+  const size_t bytes = std::min(bytes_to_skip_, unread().size());
+  consumed_ += bytes;
+  bytes_to_skip_ -= bytes;
+  if (bytes_to_skip_ == 0) words_missing_--;
+  return true;
+}
+
 bool RequestReader::begin_command(size_t max_bytes) {
+  is_skipping_ = false;
   if (unread().front() != '*') return read_typed_line(std::min(max_bytes, kMaxTypedLineBytes));
   const std::optional<Header> header = peek_header();
   if (!header) return false;
@@ -61,12 +77,17 @@ bool RequestReader::begin_command(size_t max_bytes) {
 }
 
 bool RequestReader::read_word(size_t max_bytes) {
+  if (bytes_to_skip_ > 0) return skip_bytes();
   if (unread().front() != '$') {
     return fail(fmt::format("expected '$', got '{}'", escape(unread().substr(0, 1))));
   }
   const std::optional<Header> header = peek_header();
   if (!header) return false;
   const size_t bytes = header->bytes + header->number + kLineEnd.size();
+  if (is_skipping_) {
+    bytes_to_skip_ = bytes;
+    return skip_bytes();
+  }
   if (command_bytes_ + bytes > max_bytes) {
     return fail(fmt::format("a command of over {} bytes", max_bytes), /*is_beyond_limits=*/true);
   }
@@ -90,12 +111,12 @@ bool RequestReader::read_typed_line(size_t max_bytes) {
     return fail(fmt::format("a line of over {} bytes", max_bytes));
   }
   const absl::string_view line(unread().data(), end);
+  consumed_ += end + 1;
   // Redis would strip quotes from a typed line. Storing them instead would be a wrong answer.
   if (line.find_first_of("\"'") != line.npos) {
     return fail("quotes in an inline command", /*is_beyond_limits=*/true);
   }
   words_ = absl::StrSplit(line, absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
-  consumed_ += end + 1;
   return true;
 }
 

@@ -17,7 +17,7 @@ using Words = std::vector<std::string>;
 // them. The commands do not depend on how the stream was cut into pieces.
 //
 // A length is checked before any memory is kept for it, so a reader holds at most one command and
-// one piece. After a fault the stream has no meaning, and yields nothing more.
+// one piece. After a fault the stream yields nothing more, unless that command is skipped.
 class RequestReader {
  public:
   void feed(std::string_view bytes);
@@ -30,6 +30,8 @@ class RequestReader {
   const std::string& fault() const { return fault_; }
   // Whether the fault is only that a command is beyond the gateway's limits, which Redis's exceed.
   bool is_beyond_limits() const { return is_beyond_limits_; }
+  // After such a fault: throws the rest of that command away as it comes, and reads on.
+  void skip_command();
   // The first word of the command that is being read, or that was at fault. It may be empty.
   std::string_view name() const { return words_.empty() ? std::string_view() : words_.front(); }
   // Roughly the memory that the reader takes.
@@ -42,6 +44,7 @@ class RequestReader {
   // Each of these returns whether it got any further.
   bool begin_command(size_t max_bytes);
   bool read_word(size_t max_bytes);
+  bool skip_bytes();
   bool read_typed_line(size_t max_bytes);
   bool fail(std::string fault, bool is_beyond_limits = false);
 
@@ -58,6 +61,9 @@ class RequestReader {
   Words words_;
   size_t words_missing_ = 0;
   size_t command_bytes_ = 0;
+  bool is_skipping_ = false;
+  // What is left of a word that is being skipped.
+  size_t bytes_to_skip_ = 0;
   std::string fault_;
   bool is_beyond_limits_ = false;
 };

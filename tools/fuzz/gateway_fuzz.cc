@@ -66,13 +66,23 @@ std::string make_stream(FuzzedDataProvider& input) {
   return stream;
 }
 
+// A command that is beyond the limits becomes an empty word and its name.
+std::optional<Words> next_or_skipped(RequestReader& reader, size_t command_bytes) {
+  std::optional<Words> words = reader.next(command_bytes);
+  if (!reader.is_beyond_limits()) return words;
+  words = Words{"", std::string(reader.name())};
+  reader.skip_command();
+  return words;
+}
+
 std::vector<Words> read_commands(std::string_view stream, size_t piece_bytes,
                                  size_t command_bytes = kSmallCommandBytes) {
   RequestReader reader;
   std::vector<Words> commands;
   for (size_t at = 0; at < stream.size(); at += piece_bytes) {
     reader.feed(stream.substr(at, piece_bytes));
-    while (auto words = reader.next(command_bytes)) commands.push_back(std::move(*words));
+    while (auto words = next_or_skipped(reader, command_bytes))
+      commands.push_back(std::move(*words));
   }
   commands.push_back({reader.fault()});
   return commands;
@@ -163,8 +173,10 @@ void converse(std::string_view stream, size_t piece_bytes, Settings settings, Ra
     // connection with no reply.
     RT_CHECK(replies <= shared_state.counters.commands);
     bool is_in_transaction = false;
+    bool has_selected = false;
     for (size_t index = 0; index < replies; index++) {
       const std::string& earlier = commands.at(index).front();
+      has_selected |= is_word(earlier, "select");
       if (is_word(earlier, "multi")) is_in_transaction = true;
       if (is_word(earlier, "exec") || is_word(earlier, "discard")) is_in_transaction = false;
     }
@@ -178,17 +190,19 @@ void converse(std::string_view stream, size_t piece_bytes, Settings settings, Ra
       // The next command was never read whole, so it must be one that is too large.
       RequestReader reader;
       reader.feed(whole_stream);
-      for (size_t read = 0; read < replies; read++) RT_CHECK(reader.next(SIZE_MAX));
+      for (size_t read = 0; read < replies; read++) RT_CHECK(next_or_skipped(reader, SIZE_MAX));
       RT_CHECK(!reader.next(conversation.is_authenticated() ? 1100 << 10 : 4 << 10));
       RT_CHECK(reader.is_beyond_limits() && may_close(reader.name()));
       return;
     }
-    const std::string& name = commands.at(replies).front();
+    const Words& last = commands.at(replies);
+    const std::string& name = last.front().empty() ? last.back() : last.front();
     RT_CHECK(may_close(name));
     // The gateway's word is not enough. Such a scan fails only with a call, or behind one.
     const bool is_plain = commands.at(replies) == Words{"SCAN", "0"} && !has_password;
     RT_CHECK(!is_plain || has_failed_a_call);
-    RT_CHECK(name != "MGET" || has_failed(outcomes, replies) || replies < commands_of_stranger);
+    RT_CHECK(name != "MGET" || has_failed(outcomes, replies) || replies < commands_of_stranger ||
+             has_selected);
     return;
   }
   const bool had_fault = output.find("-ERR Protocol error") != output.npos ||
