@@ -133,6 +133,7 @@ void Discovery::take_time(WallTime told, PeerId from) {
   }
   time_when_answered_ = told;
   answered_at_ = now;
+  answer_came_after_ = listened_at_;
 }
 
 void Discovery::remember_former_servers(const std::vector<PeerId>& servers) {
@@ -149,6 +150,7 @@ void Discovery::remember_former_servers(const std::vector<PeerId>& servers) {
 Instant Discovery::turn() {
   if (addresses_.empty() || (!std::exchange(in_use_, false) && !wanted_)) return kNever;
   const Instant now = clock_.now();
+  listened_at_ = now;
   if (!wanted_) {
     if (now < asked_at_ + kRoutinePause) return kNever;
     // All clients share the given addresses, so those are asked only if this query goes unanswered.
@@ -249,7 +251,7 @@ bool Discovery::is_time_disputed() const {
 }
 
 bool Discovery::is_in_contact() const {
-  return directory_.known() && clock_.now() - answered_at_ < kRoutinePause;
+  return directory_.known() && clock_.now() - answer_came_after_ < kRoutinePause;
 }
 
 bool Discovery::finds_other_cluster() const {

@@ -119,6 +119,10 @@ class Discovery {
   Duration silence_allowed_{};
   WallTime time_when_answered_{};
   Instant answered_at_{};
+  // The last turn that awaited an answer, and what that was when the last answer was read. An
+  // answer may lie in its socket for any time, but it came after that turn.
+  Instant listened_at_{};
+  Instant answer_came_after_{};
   // How far a home was ahead of this wall clock, when one told its time in the present dispute.
   WallTime::duration home_ahead_by_{};
 };

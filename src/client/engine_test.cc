@@ -134,6 +134,16 @@ const pb::SessionId& id_of(const Sent& attempt) {
   return attempt.continuation.write().session_id();
 }
 
+TEST_F(EngineTest, AnAnswerThatMayHaveLainInItsSocketSatisfiesNoPing) {
+  clock.elapsed += 5s;
+  tell_time(kClusterTimeMs);
+  engine.ping(kTimeout, keep());
+  engine.turn();
+  EXPECT_FALSE(result);
+  tell_time(kClusterTimeMs + 5000);
+  EXPECT_EQ(outcome(), Outcome::kDone);
+}
+
 TEST_F(EngineTest, AWriteIsRefusedIfEveryAttemptWasRejected) {
   engine.put("k", "v", {}, keep());
   answer(next_attempt(), pb::Reply::OVERLOADED);
