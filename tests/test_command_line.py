@@ -1,6 +1,7 @@
 """Each flag means what it says, wherever it stands, and a missing value is not made up."""
 
 import concurrent.futures
+import socket
 import subprocess
 
 import pytest
@@ -36,6 +37,24 @@ def test_a_flag_before_the_command_overrides_the_settings(tmp_path, command):
     before = ("--credentials", "before", command, "--settings", settings)
     assert "before/ca.pem" in roamtree(*before, expect=BAD_INPUT).stderr
     assert "after/ca.pem" in roamtree(*before, "--credentials", "after", expect=BAD_INPUT).stderr
+
+
+def test_up_refuses_credentials_before_its_name_too(tmp_path):
+    try:
+        refused = roamtree("--credentials", tmp_path, "up", "--dir", tmp_path / "data", "--base-port", free_ports(3),
+                           expect=BAD_INPUT)
+    finally:
+        if (tmp_path / "data").exists():
+            roamtree("down", "--dir", tmp_path / "data")
+    assert_one_sentence(refused, "--tls")
+
+
+def test_up_forgets_a_flag_that_it_refused(new_cluster):
+    cluster = new_cluster()
+    cluster.kill(0)
+    with socket.create_server(("127.0.0.1", port := free_ports(3))):
+        roamtree("up", "--dir", cluster.directory, "--http-port", port, expect=BAD_INPUT)
+        cluster.up()
 
 
 def test_certs_that_run_at_once_share_one_authority(tmp_path):

@@ -20,3 +20,7 @@ def test_prepare_says_if_there_is_nothing_to_spread(cluster, key):
 def test_prepare_takes_at_most_a_day(cluster, key):
     result = cluster("prepare", "--from", key, "--to", key + "~", "--for", 86401, expect=BAD_INPUT)
     assert_one_sentence(result, "a day")
+
+
+def test_a_reader_may_not_prepare(locked):
+    assert "read-only" in locked("read-only", "prepare", "--from", "a", "--to", "b", "--for", 1, expect=BAD_INPUT).stderr

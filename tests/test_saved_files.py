@@ -23,12 +23,21 @@ def test_load_reads_what_a_spreadsheet_saves(cluster, key, tmp_path, encoding):
     assert rows_of(cluster, key) == f"{key}1\tZo\\xc3\\xab\n{key}2\t\n"
 
 
-@pytest.mark.parametrize("value, cause", [(b"Value", "header"), (b'"ann"', "quotes"), (b"ann ", "space")])
+@pytest.mark.parametrize("value, cause", [(b"Value", "header"), (b'"ann"', "quotes"), (b"ann ", "space"),
+                                          (b"expires=1800000000000", "no value")])
 def test_what_may_be_a_spreadsheets_doing_is_named_but_a_dump_loads_exactly(cluster, key, value, cause):
     dump = lines([(key.encode(), value)])
     said = cluster("load", "-", stdin=dump).stderr
     assert said.count("\n") == 1 and "line 1 " in said and cause in said
     assert rows_of(cluster, key) == dump
+
+
+@pytest.mark.parametrize("row", ["\u200b{}\t1", "\xef\xbb\xbf{}\t1", "{}\t1\u2028", "{}\xa0\t1"],
+                         ids=["no-width", "mark", "separator", "no-break"])
+def test_load_names_what_cannot_be_seen_unless_it_is_spelled_out(cluster, key, row):
+    assert "line 1 has a character" in cluster("load", "-", stdin=row.format(key) + "\n").stderr
+    assert cluster("load", "-", stdin=lines([row.format(key).encode().split(b"\t")])).stderr == ""
+    cluster("delete", row.format(key).split("\t")[0])
 
 
 @contextlib.contextmanager

@@ -237,3 +237,7 @@ def test_a_server_does_not_start_with_a_certificate_that_may_not_dial(locked, tm
     address = f"127.0.0.1:{free_ports(1)}"
     assert_one_sentence(roamtree("serve", "--dir", tmp_path / "data", "--listen", address, "--join", address,
                                  credentials=tmp_path, expect=BAD_INPUT), "clientAuth")
+    assert_one_sentence(roamtree("get", "seat", "--cluster", locked.addresses[0], credentials=tmp_path,
+                                 expect=BAD_INPUT), "clientAuth")
+    assert_one_sentence(roamtree("gateway", "--cluster", locked.addresses[0], "--listen", address,
+                                 credentials=tmp_path, expect=BAD_INPUT), "clientAuth")

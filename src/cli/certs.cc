@@ -155,16 +155,18 @@ std::string credentials_or_default(const std::string& flag) {
   return flag.empty() && variable != nullptr ? variable : flag;
 }
 
-std::shared_ptr<const net::TlsContext> load_tls(const std::string& folder, Role needed) {
+std::shared_ptr<const net::TlsContext> load_tls(const std::string& folder, Role needed,
+                                                net::TlsUse use) {
   if (folder.empty()) return nullptr;
-  const auto loaded = net::TlsContext::load(folder, needed);
+  const auto loaded = net::TlsContext::load(folder, needed, use);
   if (const auto* problem = std::get_if<std::string>(&loaded)) throw bad_input("{}", *problem);
   return std::get<0>(loaded);
 }
 
-std::shared_ptr<const net::TlsContext> load_tls_of_service(const std::string& folder, Role needed) {
+std::shared_ptr<const net::TlsContext> load_tls_of_service(const std::string& folder, Role needed,
+                                                           net::TlsUse use) {
   try {
-    return load_tls(folder, needed);
+    return load_tls(folder, needed, use);
   } catch (const Failure& failure) {
     if (!net::may_be_the_clocks_fault(failure.what())) throw;
     throw Failure(Outcome::kRefused, failure.what());

@@ -33,9 +33,11 @@ std::string make_certificates(const CertsRequest& request);
 // The flag's value, or else the environment's, or else "".
 std::string credentials_or_default(const std::string& flag);
 // Null if `folder` is empty. Throws a Failure if it cannot be used for that role.
-std::shared_ptr<const net::TlsContext> load_tls(const std::string& folder, Role needed);
+std::shared_ptr<const net::TlsContext> load_tls(const std::string& folder, Role needed,
+                                                net::TlsUse use = net::TlsUse::kDialling);
 // The same for a server or a gateway. A clock is often wrong early in a boot, so credentials that
 // are out of date get the exit code after which a service is restarted.
-std::shared_ptr<const net::TlsContext> load_tls_of_service(const std::string& folder, Role needed);
+std::shared_ptr<const net::TlsContext> load_tls_of_service(
+    const std::string& folder, Role needed, net::TlsUse use = net::TlsUse::kDialling);
 
 }  // namespace roamtree::cli

@@ -47,7 +47,8 @@ std::string read_password(std::string_view flag, const std::string& file) {
 void run_gateway(gateway::Settings settings, const ClientOptions& cluster) {
   // Checks the credentials now. The library would only report bad ones at each call.
   const auto cluster_tls = load_tls_of_service(cluster.credentials, Role::kReadOnly);
-  const auto port_tls = load_tls_of_service(settings.tls, Role::kReadOnly);
+  const auto port_tls =
+      load_tls_of_service(settings.tls, Role::kReadOnly, net::TlsUse::kOnlyListening);
   settings.has_read_only_credentials = cluster_tls && cluster_tls->role() < Role::kReadWrite;
   if (cluster_tls) settings.prefixes = cluster_tls->prefixes();
   require_addresses_are_up({settings.listen, settings.http});

@@ -92,7 +92,9 @@ std::string quoted_path(const std::string& path) {
 class LocalCluster {
  public:
   LocalCluster(fs::path directory, Roster roster)
-      : directory_(std::move(directory)), roster_(std::move(roster)) {
+      : directory_(std::move(directory)),
+        former_(Roster::read(directory_).value_or(Roster())),
+        roster_(std::move(roster)) {
     for (size_t i = 0; i < roster_.servers.size(); i++) {
       addresses_.push_back(fmt::format("127.0.0.1:{}", roster_.base_port + i));
     }
@@ -214,11 +216,15 @@ class LocalCluster {
     started_.insert(i);
   }
 
-  // Stops the servers that this command started, and reports why one of them ended.
-  [[noreturn]] void fail_to_start(size_t failed) const {
+  // Stops the servers that this command started, forgets its flags, and reports why one ended.
+  [[noreturn]] void fail_to_start(size_t failed) {
     std::vector<Daemon> daemons;
     for (const size_t i : started_) daemons.push_back(roster_.servers[i]);
     stop_all(daemons);
+    roster_.http_port = former_.http_port;
+    roster_.flags = former_.flags;
+    roster_.cpus = former_.cpus;
+    roster_.write(directory_);
     throw bad_input("{} ends: {}", log_of(failed).string(), last_line_of(log_of(failed)));
   }
 
@@ -251,6 +257,7 @@ class LocalCluster {
   }
 
   const fs::path directory_;
+  const Roster former_;
   Roster roster_;
   std::vector<std::string> addresses_;
   std::map<std::string, std::string> pages_;

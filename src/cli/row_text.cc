@@ -37,6 +37,23 @@ bool is_quoted(std::string_view field) {
 
 bool is_padded(std::string_view field) { return field.starts_with(' ') || field.ends_with(' '); }
 
+bool has_hidden_character(std::string_view text) {
+  // The last is a byte order mark that was taken for Latin-1.
+  constexpr std::array kHidden{"\u0085",
+                               "\u00a0",
+                               "\u00ad",
+                               "\u200b",
+                               "\u200e",
+                               "\u200f",
+                               "\u2028",
+                               "\u2029",
+                               "\u2060",
+                               "\ufeff",
+                               "\u00ef\u00bb\u00bf"};
+  return !std::ranges::all_of(text, absl::ascii_isascii) &&
+         std::ranges::any_of(kHidden, [&](const char* one) { return text.find(one) != text.npos; });
+}
+
 std::string format_row(const Row& row) {
   return absl::StrCat(escape(row.key), "\t", escape(row.value), "\n");
 }
@@ -62,11 +79,13 @@ std::optional<Row> RowReader::next() {
   // It may have lost the end of its value, or its expiry time.
   if (!lines_.is_terminated()) refuse("may be cut short; if it is whole, end it with a newline");
   Row row = parse(*line);
-  note_doubts(row.key, row.value);
+  note_doubts(*line, row);
   return row;
 }
 
-void RowReader::note_doubts(std::string_view key, std::string_view value) {
+void RowReader::note_doubts(std::string_view line, const Row& row) {
+  const std::string_view key = row.key;
+  const std::string_view value = row.value;
   if (++rows_ == 1) {
     has_header_words_ = is_title(key) || is_title(value);
     if (has_header_words_ || !(has_digit(key) || has_digit(value))) {
@@ -82,10 +101,17 @@ void RowReader::note_doubts(std::string_view key, std::string_view value) {
   if (spaces_.empty() && (is_padded(key) || is_padded(value))) {
     spaces_ = lines_.describe(kSpacesDoubt);
   }
+  if (hidden_.empty() && has_hidden_character(line)) hidden_ = lines_.describe(kHiddenDoubt);
+  if (missing_value_.empty() && !row.expires_at && value.starts_with(kExpiryLabel.substr(1))) {
+    missing_value_ = lines_.describe(
+        "has no value before expires=, which is taken as the value of a permanent key; if the "
+        "value is empty, put two tabs before expires=");
+  }
 }
 
 std::vector<std::string> RowReader::doubts() const {
-  std::vector sentences{has_header_words_ || rows_ > 1 ? header_ : "", quotes_, spaces_};
+  std::vector sentences{has_header_words_ || rows_ > 1 ? header_ : "", quotes_, spaces_, hidden_,
+                        missing_value_};
   std::erase(sentences, "");
   return sentences;
 }

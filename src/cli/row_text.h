@@ -22,11 +22,16 @@ std::string format_rows(const Rows& rows);
 // What a spreadsheet or an editor may have added to a key or a value, and the warning for each.
 bool is_quoted(std::string_view field);
 bool is_padded(std::string_view field);
+// For text as it was typed. A dump spells such characters out.
+bool has_hidden_character(std::string_view text);
 inline constexpr std::string_view kQuotesDoubt =
     "has quotes, which are taken as a part of its key or value; if they are not, save the file "
     "without them";
 inline constexpr std::string_view kSpacesDoubt =
     "has a space at an end of its key or value, which is taken as a part of that";
+inline constexpr std::string_view kHiddenDoubt =
+    "has a character that an editor may not show, such as a special space, a line separator or a "
+    "byte order mark, which is taken as a part of its key or value";
 
 // Reads any number of lines, in bounded memory.
 class RowReader {
@@ -37,14 +42,14 @@ class RowReader {
   // Empty at the end. Throws a Failure that names the line, if it is not a whole row of an
   // allowed size.
   std::optional<Row> next();
-  // Sentences on what a spreadsheet may have added to the rows so far: a header, quotes or spaces.
-  // A dump may hold the same, so those rows are given as they are.
+  // Sentences on what a spreadsheet may have done to the rows so far, such as add a header or
+  // quotes. A dump may hold the same, so those rows are given as they are.
   std::vector<std::string> doubts() const;
 
  private:
   Row parse(std::string_view line) const;
   WallTime parse_expiry(std::string_view field) const;
-  void note_doubts(std::string_view key, std::string_view value);
+  void note_doubts(std::string_view line, const Row& row);
   [[noreturn]] void refuse(std::string_view problem) const { lines_.refuse(problem); }
 
   TextReader lines_;
@@ -53,6 +58,8 @@ class RowReader {
   std::string header_;
   std::string quotes_;
   std::string spaces_;
+  std::string hidden_;
+  std::string missing_value_;
   // The first row is a header by its words, or else only if all later keys are unlike its key.
   bool has_header_words_ = false;
 };

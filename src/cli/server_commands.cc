@@ -162,7 +162,10 @@ void add_up(CLI::App& app, ClusterFlags& cluster) {
   command.add_flag("--json", request->json, "Print the addresses, process IDs and directories");
   // They are parsed here only to find mistakes early. The servers get the text.
   const auto parsed = std::make_shared<ServeRequest>();
-  command.callback([&cluster, request, parsed, tuning = add_tuning_flags(command, *parsed)] {
+  command.callback([&app, &cluster, request, parsed, tuning = add_tuning_flags(command, *parsed)] {
+    if (app.count("--credentials") > 0) {
+      throw bad_input("`up` makes its own credentials; give --tls in place of --credentials.");
+    }
     for (const CLI::Option* flag : tuning) {
       if (!flag->empty()) request->flags[flag->get_name()] = flag->results().front();
     }

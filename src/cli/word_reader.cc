@@ -59,6 +59,7 @@ std::string WordReader::bytes(size_t index) {
   const std::string_view word = words_.at(index);
   if (doubt_.empty() && is_quoted(word)) doubt_ = lines_.describe(kQuotesDoubt);
   if (doubt_.empty() && is_padded(word)) doubt_ = lines_.describe(kSpacesDoubt);
+  if (doubt_.empty() && has_hidden_character(word)) doubt_ = lines_.describe(kHiddenDoubt);
   if (std::optional<std::string> spelled = unescape(word)) return std::move(*spelled);
   refuse("has a backslash that begins no \\xNN; write a backslash as \\x5c");
 }

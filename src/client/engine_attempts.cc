@@ -142,7 +142,7 @@ void Engine::attempt(PendingCall& pending) {
   if (directory_.get().feature_level() < raw(traits.level) && pending.write.in_doubt.empty()) {
     return finish_below_level(pending, traits.level);
   }
-  if (!settings_.may_write && traits.changes_state) {
+  if (!settings_.may_write && (traits.changes_state || continuation_.has_forecast())) {
     return finish(pending, Outcome::kBadInput,
                   "These credentials are read-only; use some with the role read-write.");
   }

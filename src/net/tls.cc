@@ -79,11 +79,13 @@ std::optional<Principal> principal_of(const X509* certificate) {
   return Principal{*role, as_utf8(name.data()), prefixes_of(*certificate)};
 }
 
+bool is_for(int purpose, const SSL_CTX& context) {
+  return X509_check_purpose(SSL_CTX_get0_certificate(&context), purpose, 0) == 1;
+}
+
 // Servers dial each other, so theirs must be a client's certificate too.
 bool may_dial_and_listen(const SSL_CTX& context) {
-  X509* certificate = SSL_CTX_get0_certificate(&context);
-  return X509_check_purpose(certificate, X509_PURPOSE_SSL_CLIENT, 0) == 1 &&
-         X509_check_purpose(certificate, X509_PURPOSE_SSL_SERVER, 0) == 1;
+  return is_for(X509_PURPOSE_SSL_CLIENT, context) && is_for(X509_PURPOSE_SSL_SERVER, context);
 }
 
 std::string explain_failure(const SSL& ssl) {
@@ -127,7 +129,7 @@ TlsContext::TlsContext()
 }
 
 std::variant<std::shared_ptr<const TlsContext>, std::string> TlsContext::load(
-    const std::filesystem::path& credentials, Role needed) {
+    const std::filesystem::path& credentials, Role needed, TlsUse use) {
   const Busy busy;
   if (is_exiting) return fmt::format("The credentials cannot be loaded, because {}.", kExiting);
   const std::shared_ptr<TlsContext> loaded(new TlsContext);
@@ -145,6 +147,12 @@ std::variant<std::shared_ptr<const TlsContext>, std::string> TlsContext::load(
     return fmt::format(
         "The certificate in {} lacks an extended key usage that a server needs; have one issued "
         "for both serverAuth and clientAuth.",
+        credentials.string());
+  }
+  if (use == TlsUse::kDialling && !is_for(X509_PURPOSE_SSL_CLIENT, *loaded->context_)) {
+    return fmt::format(
+        "The certificate in {} is not for clients, so no server would accept it; have one issued "
+        "with the extended key usage clientAuth.",
         credentials.string());
   }
   if (loaded->role_ >= needed) return loaded;

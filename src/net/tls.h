@@ -29,12 +29,15 @@ namespace roamtree::net {
 // ends, under a lock that no fork or exit waits for (fork_gate.h).
 void release_tls_of_thread();
 
+enum class TlsUse { kDialling, kOnlyListening };
+
 class TlsContext {
  public:
   // Loads credentials that have at least the role `needed`. On failure, returns a sentence that
   // says what is wrong and what to do.
   static std::variant<std::shared_ptr<const TlsContext>, std::string> load(
-      const std::filesystem::path& credentials, Role needed = Role::kReadOnly);
+      const std::filesystem::path& credentials, Role needed = Role::kReadOnly,
+      TlsUse use = TlsUse::kDialling);
 
   Role role() const { return role_; }
   // Null if the role is for all keys.
