@@ -25,6 +25,7 @@ The rule above replaces `is_instant || whole_instants_`.
 
 A watch with neither rows nor whole instants still begins at different moments in its groups, and a later resume with that option cannot bring back what came before those. The manual says so.
 Two cures were weighed. A mark for each plain watch would make its beginning wait for seconds, and for every group of the cluster. Refusing such a token would depend on whether anybody was writing as it began.
+[V13](V13-an-uneven-beginning.md) has since kept such a watch from claiming an instant.
 
 ## A regression: a polled watch never began
 
@@ -32,3 +33,4 @@ A tester of this fix ran `asyncio.wait_for(anext(watch), 0.05)` in a loop. The b
 In Python a watch's first call now belongs to its iterator, and the next step goes on waiting for it (`_watch_beginning.py`). If nobody does, it ends by itself. Each asyncio call pays one more function call.
 Keeping it in the engine under its range was rejected: another new watch could take it, and get rows from before a confirmed write.
 The tests are the two `test_a_watch_begins_though_each_step_is_*`.
+[V16](V16-a-polled-watch-never-begins.md) has since done so for watches without rows.

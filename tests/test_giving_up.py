@@ -291,3 +291,23 @@ def test_a_cancelled_steps_reads_do_not_make_a_later_batch_empty(new_cluster):
             assert [change.value for change in (await step).changes] == [b"sold"]
 
     asyncio.run(read())
+
+
+@pytest.mark.parametrize("earlier_rows", [0, 1])
+def test_first_rows_that_a_cancelled_step_read_are_brought_up_to_date(cluster, key, earlier_rows):
+    async def read():
+        async with roamtree.AsyncClient(cluster.addresses, timeout=TIMEOUT_S) as index:
+            await index.load([(key + "a", "free")] * earlier_rows)
+            watch = index.watch(prefix=key, with_rows=True, wait=2 * TIMEOUT_S)
+            step = asyncio.ensure_future(anext(watch))
+            await asyncio.sleep(0)
+            assert step.cancel()
+            await anext(index.watch(prefix=key, with_rows=True))
+            await index.put(key + "b", "sold")
+            values = []
+            async for batch in watch:
+                values += [change.value for change in batch.changes]
+                if batch.in_force:
+                    return values
+
+    assert asyncio.run(asyncio.wait_for(read(), TIMEOUT_S)) == [b"free"] * earlier_rows + [b"sold"]

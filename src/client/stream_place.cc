@@ -35,6 +35,7 @@ std::string StreamPlace::token(const TokenNotes& notes) const {
   token.set_given_sum(notes.given_sum);
   token.set_with_rows(notes.with_rows);
   token.set_is_instant(notes.is_instant);
+  token.set_began_unevenly(notes.began_unevenly);
   token.set_last_mark(last_instant_.number);
   token.set_last_run(last_instant_.run);
   token.set_low(range_.low);
@@ -97,7 +98,8 @@ std::optional<ParsedToken> StreamPlace::parse(std::string_view token) {
                       .given_mark = saved.given_mark(),
                       .given_sum = saved.given_sum(),
                       .with_rows = saved.with_rows(),
-                      .is_instant = saved.is_instant()}};
+                      .is_instant = saved.is_instant(),
+                      .began_unevenly = saved.began_unevenly()}};
 }
 
 KeyRange StreamPlace::span_in(GroupId group) const {
@@ -117,6 +119,27 @@ bool StreamPlace::are_all_after(uint64_t Leg::*number, uint64_t request) const {
     }
   }
   return unbegun_.empty();
+}
+
+bool StreamPlace::is_settled() const {
+  return std::ranges::all_of(
+      legs_, [](const auto& group) { return std::ranges::all_of(group.second, &Leg::is_settled); });
+}
+
+bool StreamPlace::has_reached(const StreamPlace& other) const {
+  for (const auto& [group, goals] : other.legs_) {
+    if (!legs_.contains(group)) return false;
+    for (const Leg& goal : goals) {
+      KeyRanges behind = goal.keys;
+      for (const Leg& leg : legs_.at(group)) {
+        if (has_offset(goal) && has_offset(leg) && leg.cursor.offset() >= goal.cursor.offset()) {
+          behind = difference_of(behind, leg.keys);
+        }
+      }
+      if (!behind.empty()) return false;
+    }
+  }
+  return true;
 }
 
 void StreamPlace::begin(GroupId group, Leg leg) {

@@ -36,6 +36,7 @@ struct TokenNotes {
   uint64_t given_sum = 0;
   bool with_rows = false;
   bool is_instant = false;
+  bool began_unevenly = false;
 };
 
 struct ParsedToken;
@@ -59,6 +60,9 @@ class StreamPlace {
   KeyRange span_in(GroupId group) const;
   // Whether every key has a leg, in which that number is above `request`.
   bool are_all_after(uint64_t Leg::*number, uint64_t request) const;
+  bool is_settled() const;
+  // Whether the keys of each of the other's legs are in the same group here, and at least as far.
+  bool has_reached(const StreamPlace& other) const;
   // The mark of a backup's last instant, if it has had one.
   MarkId last_instant() const { return last_instant_; }
   void set_last_instant(MarkId mark) { last_instant_ = mark; }

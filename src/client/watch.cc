@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/probes.h"
@@ -55,6 +56,7 @@ Watch::Watch(Engine& engine, ParsedToken from, bool whole_instants, std::functio
       rows_come_first_until_(notes_.with_rows ? engine.timers().now() + kLongestWaitForRows
                                               : kNever),
       begins_at_instant_(whole_instants && !notes_.with_rows && from.place.legs().empty()),
+      is_new_(from.place.legs().empty()),
       reader_(engine, std::move(from.place),
               {.with_rows = notes_.with_rows,
                .with_previous = true,
@@ -75,7 +77,13 @@ std::optional<Watched> Watch::answer(bool has_waited_enough) {
   }
   if (!reader_.is_in_force()) {
     if (changes_.empty()) return std::nullopt;
-    return give_all(/*is_instant=*/false);
+    return give_all({.in_force = false});
+  }
+  if (is_new_ && !(label_at_call_ && check_beginning())) return std::nullopt;
+  // Rows that an earlier call read need a later mark. With a token, that may take several calls.
+  if (is_new_ && notes_.with_rows && called_after_ != 0) {
+    next_mark_.reset();
+    return give_all({.in_force = false});
   }
   // If each call resumed afresh and ended with the first changes to come, one busy group could keep
   // another's from ever being shown.
@@ -89,7 +97,23 @@ std::optional<Watched> Watch::answer(bool has_waited_enough) {
   if ((whole_instants_ && !is_instant) || misses_given) return answer_at_mark();
   next_mark_.reset();
   if (!is_due(has_waited_enough)) return std::nullopt;
-  return give_all(is_instant);
+  return give_all({.in_force = true, .is_instant = is_instant});
+}
+
+bool Watch::check_beginning() {
+  if (notes_.with_rows || whole_instants_) return true;
+  std::optional<bool> is_even = changes_.empty();
+  if (changes_.empty() && (beginning_check_ != nullptr || !reader_.is_at_one_instant())) {
+    if (beginning_check_ == nullptr) {
+      beginning_check_ = std::make_unique<BeginningCheck>(engine_, reader_, wake_);
+    }
+    is_even = beginning_check_->is_even();
+  }
+  if (!is_even.has_value()) return false;
+  notes_.began_unevenly = !*is_even;
+  beginning_check_.reset();
+  is_new_ = false;
+  return true;
 }
 
 bool Watch::is_due(bool has_waited_enough) const {
@@ -111,14 +135,21 @@ std::optional<Watched> Watch::answer_at_mark() {
     return Watched{{.outcome = Outcome::kRefused,
                     .message = "No instant was reached; see `roamtree status`, and try again."}};
   }
+  const uint64_t mark = next_mark_->attempt.mark().number;
+  if (result->ok() && next_mark_->is_of_earlier_call && is_empty_up_to(mark)) {
+    if (!label_at_call_) return std::nullopt;
+    if (*label_at_call_ > mark) {
+      next_mark_.reset();
+      return answer_at_mark();
+    }
+  }
   const std::unique_ptr<NextMark> ended = std::move(next_mark_);
   if (!result->ok()) return Watched{.result = std::move(*result)};
-  const uint64_t mark = ended->attempt.mark().number;
   if (notes_.given_sum != 0 || mark <= notes_.given_mark) return Watched{{.outcome = Outcome::kNo}};
 
   RT_REACHED("stream: a watcher was given the changes up to a mark");
   notes_.given_mark = 0;
-  Watched watched = give(mark, /*is_instant=*/true);
+  Watched watched = give(mark, {.in_force = true, .is_instant = true});
   TokenNotes notes = notes_;
   for (const auto& [label, sum] : ended->sums) {
     if (label <= mark) notes.given_sum += sum;
@@ -128,10 +159,19 @@ std::optional<Watched> Watch::answer_at_mark() {
   return watched;
 }
 
+bool Watch::is_empty_up_to(uint64_t mark) const {
+  return begins_at_instant_ ||
+         std::ranges::all_of(labels_, [mark](uint64_t label) { return label > mark; });
+}
+
 void Watch::pause(bool is_paused) {
-  const bool was_paused = std::exchange(is_paused_, is_paused);
-  // A watch may take several calls to begin, and keeps what each of them has read.
-  if (was_paused && !is_paused && has_been_in_force_) called_after_ = reader_.requests();
+  if (std::exchange(is_paused_, is_paused) && !is_paused) {
+    called_after_ = reader_.requests();
+    label_at_call_.reset();
+    if (next_mark_ != nullptr) next_mark_->is_of_earlier_call = true;
+    // The cluster may have recovered since.
+    if (failure_ && failure_->outcome == Outcome::kRefused) failure_.reset();
+  }
   reader_.pause(is_paused && !reads_ahead());
 }
 
@@ -141,16 +181,17 @@ bool Watch::reads_ahead() const {
 
 bool Watch::holds_too_much() const { return held_bytes_ > kMostHeldBytes; }
 
-Watched Watch::give_all(bool is_instant) {
-  Watched watched = give(UINT64_MAX, is_instant);
+Watched Watch::give_all(Watched claims) {
+  Watched watched = give(UINT64_MAX, std::move(claims));
   watched.token = reader_.place().token(notes_);
   return watched;
 }
 
-Watched Watch::give(uint64_t last_label, bool is_instant) {
-  Watched watched{.in_force = reader_.is_in_force(), .is_instant = is_instant};
+Watched Watch::give(uint64_t last_label, Watched watched) {
+  is_new_ = false;
   notes_.with_rows &= !watched.in_force;
-  notes_.is_instant = is_instant;
+  notes_.is_instant = watched.is_instant;
+  watched.is_instant &= !notes_.began_unevenly;
   has_been_in_force_ = watched.in_force;
   given_at_ = engine_.timers().now();
 
@@ -201,6 +242,9 @@ void Watch::gather(const walk::Change& change) {
 void Watch::fell_behind(const KeyRanges& /*keys*/) { failure_ = {.outcome = Outcome::kNo}; }
 
 void Watch::progressed() {
+  if (!label_at_call_ && reader_.has_read_to_end_since(called_after_)) {
+    label_at_call_ = labels_.empty() ? 0 : std::ranges::max(labels_);
+  }
   reader_.hold_changes(!reader_.is_in_force() && engine_.timers().now() < rows_come_first_until_);
   if (is_paused_) pause(true);
   wake_();

@@ -3,9 +3,12 @@
 //
 // An answer claims only what has been established:
 //
-//  - It is empty only if every leg has been read to its end since its call began.
+//  - It is empty only if every leg has been read to its end since its call began, and none had
+//    a change from before that call. Nor does a new watch begin before such a change.
 //  - It is an instant only by a mark, by one settled leg that has the whole range, or because the
 //    last answer was one and nothing has been shown since. The token says whether it was.
+//  - It is never an instant if the watch may have begun in the middle of a write
+//    (beginning_check.h). That takes one with neither rows nor whole instants.
 //
 // A watcher of whole instants that knows of none takes a mark, and gives the changes with labels up
 // to that mark once they are complete. A new one without rows drops them instead, and so begins at
@@ -21,6 +24,7 @@
 #include <string>
 #include <vector>
 
+#include "client/beginning_check.h"
 #include "client/instant_attempt.h"
 
 namespace roamtree::client {
@@ -38,6 +42,11 @@ class Watch final : private ChangeReader::Listener {
   // but after any other failure it is of no more use.
   std::optional<Watched> answer(bool has_waited_enough);
   bool holds_too_much() const;
+  // Whether it has yet to begin, and may do so for any call with the same range and options.
+  bool awaits_first_instant() const {
+    return begins_at_instant_ || (is_new_ && next_mark_ != nullptr);
+  }
+  bool wants_rows() const { return notes_.with_rows; }
 
  private:
   struct NextMark {
@@ -48,6 +57,7 @@ class Watch final : private ChangeReader::Listener {
     InstantAttempt attempt;
     // The checksums of the changes beyond that place, by label.
     std::map<uint64_t, uint64_t> sums;
+    bool is_of_earlier_call = false;
   };
 
   void began(const KeyRanges& keys, uint64_t last_mark, std::string_view packed_rows) override;
@@ -59,10 +69,13 @@ class Watch final : private ChangeReader::Listener {
   bool reads_ahead() const;
   void gather(const walk::Change& change);
   bool is_due(bool has_waited_enough) const;
+  // Returns whether the check has ended.
+  bool check_beginning();
   std::optional<Watched> answer_at_mark();
-  Watched give_all(bool is_instant);
-  // The answer lacks its token.
-  Watched give(uint64_t last_label, bool is_instant);
+  bool is_empty_up_to(uint64_t mark) const;
+  Watched give_all(Watched claims);
+  // Adds the changes to an answer, which still lacks its token.
+  Watched give(uint64_t last_label, Watched watched);
 
   Engine& engine_;
   TokenNotes notes_;
@@ -71,6 +84,8 @@ class Watch final : private ChangeReader::Listener {
   const Instant rows_come_first_until_;
   // Groups begin at different moments, so the changes before the first instant are not given.
   bool begins_at_instant_;
+  // It came from no token, and where it begins is not yet settled.
+  bool is_new_;
   ChangeReader reader_;
 
   std::vector<KeyChange> changes_;
@@ -82,7 +97,10 @@ class Watch final : private ChangeReader::Listener {
   Instant given_at_{};
   // The reader's count of requests when the latest call began.
   uint64_t called_after_ = 0;
+  // The highest label that was held when every leg had first been read to its end since then.
+  std::optional<uint64_t> label_at_call_;
   std::unique_ptr<NextMark> next_mark_;
+  std::unique_ptr<BeginningCheck> beginning_check_;
 };
 
 }  // namespace roamtree::client

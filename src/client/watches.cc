@@ -37,8 +37,13 @@ void Watches::find_watch(const WatchOptions& options, Waiting& call) {
   }
   if (!call.input_error.empty()) return;
 
-  if (auto kept = kept_.extract({options.resume, options.whole_instants})) {
-    call.watch = std::move(kept.mapped().watch);
+  const auto [first, end] = kept_.equal_range({options.resume, options.whole_instants});
+  const auto kept = std::find_if(first, end, [&](const auto& entry) {
+    return !options.resume.empty() || (entry.second.watch->wants_rows() == options.with_rows &&
+                                       entry.second.watch->range() == range);
+  });
+  if (kept != end) {
+    call.watch = std::move(kept_.extract(kept).mapped().watch);
   } else if (std::optional<ParsedToken> from =
                  options.resume.empty()
                      ? ParsedToken{StreamPlace(range), {.with_rows = options.with_rows}}
@@ -93,8 +98,9 @@ void Watches::turn(Instant now) {
 
 void Watches::finish(Waiting call, Watched watched) {
   if (watched.result.ok()) call.token = watched.token;
-  const bool may_be_repeated = watched.result.outcome == Outcome::kRefused && !call.token.empty() &&
-                               call.watch != nullptr && !call.watch->holds_too_much();
+  const bool may_be_repeated =
+      watched.result.outcome == Outcome::kRefused && call.watch != nullptr &&
+      (!call.token.empty() || call.watch->awaits_first_instant()) && !call.watch->holds_too_much();
   if (watched.result.ok() || may_be_repeated) {
     call.watch->pause(true);
     kept_.emplace(std::pair(std::move(call.token), call.whole_instants),

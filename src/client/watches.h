@@ -4,7 +4,8 @@
 // close, and a call may be repeated, or made by another process. Only for speed, the Watch that
 // answered is kept for a while under the token that it gave, and the next call carries on with it.
 // One that was refused is kept under the token that it had, or else it could get nowhere until all
-// its groups answered the same call.
+// its groups answered the same call. One that still awaits its first instant is kept under no
+// token.
 #pragma once
 
 #include <functional>

@@ -14,23 +14,8 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::UnorderedElementsAre;
 
-Keys keys_of(const Watched& watched) {
-  EXPECT_TRUE(watched.result.ok()) << watched.result.message;
-  Keys keys;
-  for (const KeyChange& change : watched.changes) keys.push_back(change.key);
-  return keys;
-}
-
 class WatchClaims : public WatchingStory {
  protected:
-  // "b1" is written two seconds after "a1".
-  void write_half_of_an_atomic() {
-    Trap& resolutions = hold_resolutions();
-    const std::vector steps = {AtomicStep::put("a1", "order"), AtomicStep::put("b1", "seat")};
-    ASSERT_TRUE(end_of(begin(bob, &client::Engine::atomic, steps, AtomicOptions{})).ok());
-    cluster.world().scheduler.after(2s, [&resolutions] { resolutions.release(); });
-  }
-
   Keys first_rows() {
     options = {.from = "a", .to = "b", .with_rows = true};
     Keys keys;

@@ -143,7 +143,10 @@ TEST_P(WatchStory, ARefusalLosesNothingThatOtherGroupsAnswered) {
   ASSERT_EQ(next().result.outcome, Outcome::kRefused);
   first.disarm();
   Trap& second = drop_reads_of("b1");
-  EXPECT_TRUE(next().in_force);
+  bob.put("a1", "sold");
+  const Watched watched = next();
+  EXPECT_TRUE(watched.in_force);
+  EXPECT_THAT(keys_of(watched), ElementsAre("a1"));
   second.disarm();
 }
 

@@ -8,6 +8,13 @@ namespace roamtree::sim {
 
 inline constexpr size_t kServersStreamBytes = 256 << 10;
 
+inline Keys keys_of(const Watched& watched) {
+  EXPECT_TRUE(watched.result.ok()) << watched.result.message;
+  Keys keys;
+  for (const KeyChange& change : watched.changes) keys.push_back(change.key);
+  return keys;
+}
+
 class WatchingStory : public TravelStory {
  protected:
   WatchingStory() : TravelStory(settings()) {}
@@ -24,11 +31,17 @@ class WatchingStory : public TravelStory {
     ASSERT_TRUE(next().in_force);
   }
 
-  // Alice's next call.
-  Watched next() {
+  // Alice's next call, which she gives up after `patience`.
+  Watched next(std::optional<Duration> patience = {}) {
     std::optional<Watched> watched;
-    alice.host().post(
-        [&] { alice.engine().watch(options, [&](Watched ended) { watched = std::move(ended); }); });
+    const GivingUp::Label label{this, 1};
+    alice.host().post([&] {
+      alice.engine().label_next_call(label);
+      alice.engine().watch(options, [&](Watched ended) { watched = std::move(ended); });
+    });
+    if (patience && !cluster.wait_until([&] { return watched.has_value(); }, *patience)) {
+      alice.host().post([this, label] { alice.engine().give_up_labelled(label); });
+    }
     RT_CHECK(cluster.wait_until([&] { return watched.has_value(); }, 10min));
     Watched ended = std::move(watched).value_or(Watched{});
     if (ended.result.ok()) options.resume = ended.token;
@@ -48,6 +61,14 @@ class WatchingStory : public TravelStory {
       }
     }
     return seen;
+  }
+
+  // "b1" is written two seconds after "a1".
+  void write_half_of_an_atomic() {
+    Trap& resolutions = hold_resolutions();
+    const std::vector steps = {AtomicStep::put("a1", "order"), AtomicStep::put("b1", "seat")};
+    ASSERT_TRUE(end_of(begin(bob, &client::Engine::atomic, steps, AtomicOptions{})).ok());
+    cluster.world().scheduler.after(2s, [&resolutions] { resolutions.release(); });
   }
 
   WatchOptions options{.from = "a", .to = "d", .wait = 2s};

@@ -1,6 +1,7 @@
 """The arguments and results of watch. See docs/watching.md."""
 
 from collections.abc import Callable
+from functools import partial
 from itertools import repeat
 from typing import Any, NamedTuple
 
@@ -54,14 +55,25 @@ def first_watch(start: Data, end: Data, prefix: Data, resume: str | None, with_r
     flags = ((WITH_ROWS if flag("with_rows", with_rows) else 0)
              | (WHOLE_INSTANTS if flag("whole_instants", whole_instants) else 0))
     arguments = (*range_of(start, end, prefix), resume, flags, milliseconds(wait))
-    return Request(_native.watch, arguments, read_watched)
+    return Request(_native.watch, arguments, partial(read_watched, milliseconds(wait)))
 
 
 def resumes(arguments: Arguments) -> bool:
     return arguments[2] is not None
 
 
-def read_watched(arguments: Arguments, result: Result) -> Place[Watched]:
+def as_late(arguments: Arguments, result: Result) -> Result:
+    """The result of a first call, for a later step than the one that made it.
+
+    Its rows may be out of date, so they count as unfinished until the next call has caught up.
+    """
+    if not arguments[3] & WITH_ROWS or result[13] is None:
+        return result
+    changes, token, _, _ = result[13]
+    return (*result[:13], (changes, token, False, False))
+
+
+def read_watched(wait_ms: int, arguments: Arguments, result: Result) -> Place[Watched]:
     raise_unless_answered(result)
     if result[1] == NO or result[13] is None:
         raise FellBehind("Some changes are no longer kept; begin again with the rows.")
@@ -70,6 +82,8 @@ def read_watched(arguments: Arguments, result: Result) -> Place[Watched]:
     new_change: Callable[..., Any] = tuple.__new__
     watched = Watched(list(map(new_change, repeat(Change), changes)), token, bool(in_force),
                       bool(is_instant))
-    start, end, _, flags, wait_ms = arguments
-    return Place(iter([watched]), None,
-                 Request(_native.watch, (start, end, token, flags, wait_ms), read_watched))
+    start, end, _, flags, _ = arguments
+    # The call that ends the first rows must not wait for a change.
+    following = (start, end, token, flags, wait_ms if in_force else 1)
+    return Place(iter([watched] if changes or in_force else []), None,
+                 Request(_native.watch, following, partial(read_watched, wait_ms)))
