@@ -17,3 +17,7 @@ That exception is deleted. redis-cli 7 begins with `COMMAND DOCS`, and so is kno
 ## Test
 
 `test_php_throws_at_a_refused_read_after_a_refused_select` fails without the fix. `test_a_client_of_database_1_changes_no_key` and the tester's script pass.
+
+## The attempt to break it
+
+It found [D18](D18-a-refused-mget-moves-a-client.md), since which such a connection is not closed.

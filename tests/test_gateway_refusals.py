@@ -99,7 +99,7 @@ def test_a_client_of_database_1_changes_no_key(gateway, key):
     assert gateway.wire()("GET", key) == "sold"
 
 
-@pytest.mark.parametrize("first", ["SELECT 1", "MULTI"])
+@pytest.mark.parametrize("first", ["SELECT 1", "MULTI"], ids=["select", "multi"])
 def test_a_command_that_is_too_large_does_not_free_later_ones_to_run(gateway, key, first):
     assert gateway.wire()("SET", key, "sold") == "OK"
     gateway.tool("redis-cli", stdin=f"{first}\nSET page {'x' * 1_200_000}\n" + f"DEL {key}\n" * 3)
@@ -117,6 +117,15 @@ def with_subclass(gateway, key, body):
         $redis->connect('127.0.0.1', {gateway.port});
         $redis->set($key, 'alice');
         {body}""", key]
+
+
+def test_a_refused_read_does_not_move_a_client_to_database_0(gateway, key):
+    reads = ["mget([$key])", "scan($cursor)", "hScan($key, $cursor)", "keys('*')", "hGetAll($key)", "time()",
+             "hMGet($key, ['a'])", "hMGet($key, ['a', 'b', 'c'])", "multi()->get($key)->get($key)->exec()"]
+    body = f"$plain = new Redis(); $plain->connect('127.0.0.1', {gateway.port}); $plain->select(16);"
+    body += "".join(f"show(fn() => $plain->{read}); show(fn() => $plain->echo('here'));" for read in reads)
+    shown = output_of(*with_subclass(gateway, key, body + "show(fn() => $plain->del($key));")).split()
+    assert shown == ['"threw"', '"here"'] * len(reads) + ['"threw"']
 
 
 def test_php_throws_at_a_refused_read_after_a_refused_select(gateway, key):

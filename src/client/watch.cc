@@ -168,9 +168,13 @@ void Watch::pause(bool is_paused) {
   if (std::exchange(is_paused_, is_paused) && !is_paused) {
     called_after_ = reader_.requests();
     label_at_call_.reset();
-    if (next_mark_ != nullptr) next_mark_->is_of_earlier_call = true;
     // The cluster may have recovered since.
     if (failure_ && failure_->outcome == Outcome::kRefused) failure_.reset();
+    if (next_mark_ != nullptr) {
+      next_mark_->is_of_earlier_call = true;
+      const std::optional<Result> result = next_mark_->attempt.advance();
+      if (result && !result->ok()) next_mark_.reset();
+    }
   }
   reader_.pause(is_paused && !reads_ahead());
 }

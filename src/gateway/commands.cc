@@ -128,6 +128,7 @@ std::optional<Job> plan_transaction(std::string_view name, Context& context) {
     transaction->has_had_error = true;
     throw Rejection(kRefusal);
   }
+  transaction->commands++;
   return Job{.reply = reply::status("QUEUED")};
 }
 
@@ -166,6 +167,27 @@ void check_access(const Command& command, const Context& context) {
   if (context.shared_state.settings.has_read_only_credentials) {
     throw Rejection("NOPERM This gateway's credentials are read-only.");
   }
+}
+
+// A client that has asked for another database must keep its connection, since its next would be in
+// database 0. So it gets the error in place of each element of a reply, where phpredis does throw.
+Job refuse_unmistakably(std::string_view name, size_t elements, const std::string& error,
+                        const Context& context) {
+  if (!context.wants_other_database || !context.authenticated) {
+    return {.reply = error, .fails_by_closing = true};
+  }
+  elements = std::clamp<size_t>(elements, 1, kMaxRows);
+  std::string reply = name.ends_with("SCAN") ? reply::array(2) + reply::bulk("0") : "";
+  reply += reply::array(elements);
+  for (; elements > 0; elements--) reply += error;
+  return {.reply = std::move(reply)};
+}
+
+// How many elements the client expects. Where any number will do, some need pairs.
+size_t elements_of_reply(const Words& words, const Context& context) {
+  if (context.transaction) return context.transaction->commands;
+  if (words.front() == "HMGET" && words.size() > 2) return words.size() - 2;
+  return words.front() == "MGET" ? words.size() - 1 : 2;
 }
 
 }  // namespace
@@ -211,14 +233,17 @@ Job plan_for_fault(const RequestReader& reader, const Context& context) {
   const bool is_beyond_limits = reader.is_beyond_limits();
   // A transaction fails only at its EXEC.
   if (is_beyond_limits && context.transaction) return {.reply = reply::status("QUEUED")};
-  return {.reply = reply::error(fmt::format(
-              "{} Protocol error: {}", is_beyond_limits ? "UNSUPPORTED" : "ERR", reader.fault())),
-          .fails_by_closing = is_beyond_limits && might_mislead_phpredis(reader.name(), context)};
+  const std::string error = reply::error(fmt::format(
+      "{} Protocol error: {}", is_beyond_limits ? "UNSUPPORTED" : "ERR", reader.fault()));
+  if (!is_beyond_limits || !might_mislead_phpredis(reader.name(), context)) return {.reply = error};
+  return refuse_unmistakably(reader.name(), 1, error, context);
 }
 
 Job plan(Words words, Context& context) {
   const bool fails_by_closing =
       might_mislead_phpredis(words.front(), context) && has_the_form_of_phpredis(words);
+  const std::string name = fails_by_closing ? words.front() : "";
+  const size_t elements = elements_of_reply(words, context);
   Arguments arguments(std::move(words));
   try {
     Job job = plan_next_command(arguments, context);
@@ -228,7 +253,9 @@ Job plan(Words words, Context& context) {
         context.overlap == Overlap::kNone || (context.overlap == Overlap::kReads && job.is_write());
     return job;
   } catch (const Rejection& rejection) {
-    return {.reply = reply::error(rejection.what()), .fails_by_closing = fails_by_closing};
+    const std::string error = reply::error(rejection.what());
+    return fails_by_closing ? refuse_unmistakably(name, elements, error, context)
+                            : Job{.reply = error};
   }
 }
 

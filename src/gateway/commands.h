@@ -43,6 +43,7 @@ struct Transaction {
   // The client did not wait for the reply to MULTI.
   bool is_pipelined = false;
   bool has_had_error = false;
+  size_t commands = 0;
 };
 
 // The state of one connection, which is what a command knows besides its arguments. A command

@@ -65,6 +65,7 @@ class Conversation {
   bool has_calls_in_flight() const { return pipeline_.has_calls_in_flight(); }
   // If so, `advance` must be called again when the budget of rows has room.
   bool waits_for_budget() const { return pipeline_.waits_for_budget(); }
+  std::vector<std::string> keys_to_write() const { return pipeline_.keys_to_write(); }
   // The memory that its commands and replies take.
   size_t buffered_bytes() const;
 

@@ -219,7 +219,8 @@ void Gateway::admit(net::Descriptor socket, std::string host) {
   Presence presence(has_waited ? made_at : std::max(made_at, none_waited_at_), arrival.round_trip,
                     stream.acknowledgement_detector());
   if (arrival.age >= kPause) presence.note_pause(now);
-  Caller caller{id, presence, stream.close_detector(), [this, id] { due_.push_back(id); }};
+  Caller caller{id, presence, stream.close_detector(), [this, id] { due_.push_back(id); },
+                [this, id] { return connections_.at(id)->conversation().keys_to_write(); }};
   connections_[id] = std::make_unique<Connection>(std::move(stream), std::move(host), shared_state_,
                                                   std::move(caller), sequencer_, now);
   count(id, *connections_[id], now);

@@ -57,6 +57,16 @@ void Pipeline::add(Job job, size_t bytes) {
 
 bool Pipeline::is_full() const { return entries_.size() >= kMaxJobs || bytes_ >= kMaxBytes; }
 
+std::vector<std::string> Pipeline::keys_to_write() const {
+  std::vector<std::string> keys;
+  for (const Entry& entry : entries_ | std::views::drop(started_)) {
+    for (const Call& call : entry.job.calls) {
+      if (call.is_write()) keys.push_back(call.key);
+    }
+  }
+  return keys;
+}
+
 void Pipeline::start_ready(const StartCall& start) {
   for (; started_ < entries_.size() && may_start(entries_[started_]); started_++) {
     Entry& entry = entries_[started_];

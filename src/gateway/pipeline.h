@@ -47,6 +47,8 @@ class Pipeline {
 
   // Add no job while the pipeline is full.
   bool is_full() const;
+  // Those of the jobs that have not started.
+  std::vector<std::string> keys_to_write() const;
   bool is_empty() const { return entries_.empty(); }
   // Whether a write has ended in "unknown". Add no job after that.
   bool is_in_doubt() const { return in_doubt_; }

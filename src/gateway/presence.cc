@@ -21,10 +21,9 @@ constexpr size_t kBacklogBytes = 32 << 10;
 
 }  // namespace
 
-Presence::Presence(Instant opened_at, Duration round_trip,
-                   std::function<bool()> has_acknowledged_all)
+Presence::Presence(Instant opened_at, Duration round_trip, std::function<Delivery()> delivery)
     : hold_time_(std::min(kLeastHold + kRoundTripsToHold * round_trip, kMostHold)),
-      has_acknowledged_all_(std::move(has_acknowledged_all)),
+      delivery_(std::move(delivery)),
       heard_at_(opened_at),
       replied_at_(opened_at),
       unconfirmed_(opened_at),
@@ -36,6 +35,7 @@ void Presence::note_input(Instant now, size_t bytes, bool has_unread) {
     // So short a burst has been read to its end.
     if (bytes < kSegmentBytes && !departure_) heard_at_ = now;
   }
+  if (bytes > 0 && reads_ahead(now) && stalled_since(now) == kNever) read_ahead_at_ = now;
   input_bytes_ += bytes;
   // A socket that was full may be empty for a round trip, though its sender has more.
   if (bytes > 0) is_backlogged_ = bytes >= kBacklogBytes;
@@ -53,7 +53,7 @@ void Presence::note_input(Instant now, size_t bytes, bool has_unread) {
 }
 
 void Presence::note_reply(Instant now) {
-  if (now - std::max(busy_since_, replied_at_) >= kStall) {
+  if (now - waits_since() >= kStall) {
     stall_began_ = stalled_since(now);
     stall_counts_until_ = now + kStall;
   }
@@ -106,7 +106,7 @@ Presence::Verdict Presence::judge_write(Instant now, Duration held_for, IsUsedSi
       (was_silent(now) || (is_backlogged_ && is_used_since(known_open_at(now - held_for))))) {
     return Verdict::kHold;
   }
-  return is_used_since(heard_at_) ? begin_once_acknowledged() : Verdict::kBegin;
+  return is_used_since(heard_at_) ? begin_once_acknowledged(now, is_used_since) : Verdict::kBegin;
 }
 
 Presence::Verdict Presence::judge_departed(Instant now, IsUsedSince is_used_since) {
@@ -115,11 +115,16 @@ Presence::Verdict Presence::judge_departed(Instant now, IsUsedSince is_used_sinc
       is_used_since(departed_after_)) {
     return Verdict::kRefuse;
   }
-  return heard_at_ <= departed_by_ ? begin_once_acknowledged() : Verdict::kBegin;
+  return heard_at_ <= departed_by_ ? begin_once_acknowledged(now, is_used_since) : Verdict::kBegin;
 }
 
-Presence::Verdict Presence::begin_once_acknowledged() {
-  if (!has_acknowledged_all_()) return Verdict::kHold;
+Presence::Verdict Presence::begin_once_acknowledged(Instant now, IsUsedSince is_used_since) {
+  const Delivery delivery = delivery_();
+  if (delivery.has_unacknowledged) return Verdict::kAwaitAcknowledgement;
+  if (delivery.silent_while_full) {
+    heard_at_ = std::max(heard_at_, now - *delivery.silent_while_full);
+    return is_used_since(heard_at_) ? Verdict::kHold : Verdict::kBegin;
+  }
   heard_at_ = std::max(heard_at_, replied_at_);
   return Verdict::kBegin;
 }
@@ -138,12 +143,15 @@ Instant Presence::known_open_at(Instant now) const {
   return now - unconfirmed_ >= hold_time_ ? unconfirmed_ : confirmed_;
 }
 
+Instant Presence::waits_since() const {
+  return std::max({busy_since_, replied_at_, read_ahead_at_});
+}
+
 Instant Presence::stalled_since(Instant now) const {
-  const Instant waits_since = std::max(busy_since_, replied_at_);
-  const bool is_waiting = now - waits_since >= kStall;
+  const bool is_waiting = now - waits_since() >= kStall;
   // A stall that begins while another still counts goes on from that one.
-  if ((is_waiting ? waits_since : now) < stall_counts_until_) return stall_began_;
-  return is_waiting ? waits_since : kNever;
+  if ((is_waiting ? waits_since() : now) < stall_counts_until_) return stall_began_;
+  return is_waiting ? waits_since() : kNever;
 }
 
 }  // namespace roamtree::gateway

@@ -13,7 +13,8 @@
 // own was open after that.** Until then it is *held*. There are two kinds of evidence.
 //
 //  1. The client has acknowledged every reply. Other packets show nothing, since a closed socket
-//     still sends what it holds.
+//     still sends what it holds. But one that is full of unread replies is gone once it is
+//     closed, so there any packet is evidence.
 //  2. Before the first reply to a burst of commands, nothing could draw a reset. So the burst is
 //     read to its end, where the close would be, or beyond what a closed socket can hold.
 //
@@ -51,14 +52,20 @@ inline constexpr size_t kBeyondSocketsBytes = 16 << 20;
 
 enum class Departure { kHungUp, kHungUpAfterWaiting, kGone };
 
+// What the kernel knows of the replies that it has been given.
+struct Delivery {
+  bool has_unacknowledged = false;
+  // If the client has no room for the rest: at least the time since its last packet.
+  std::optional<Duration> silent_while_full;
+};
+
 class Presence {
  public:
-  enum class Verdict { kBegin, kHold, kHoldAndReadAhead, kRefuse };
+  enum class Verdict { kBegin, kHold, kAwaitAcknowledgement, kHoldAndReadAhead, kRefuse };
   // Tells whether another connection has used a write's key since a time.
   using IsUsedSince = absl::FunctionRef<bool(Instant)>;
 
-  // `has_acknowledged_all` asks the kernel about the replies that have been sent.
-  Presence(Instant opened_at, Duration round_trip, std::function<bool()> has_acknowledged_all);
+  Presence(Instant opened_at, Duration round_trip, std::function<Delivery()> delivery);
 
   // Call it after each chance to read, even if that gave no bytes.
   void note_input(Instant now, size_t bytes, bool has_unread);
@@ -83,7 +90,8 @@ class Presence {
 
  private:
   Verdict judge_departed(Instant now, IsUsedSince is_used_since);
-  Verdict begin_once_acknowledged();
+  Verdict begin_once_acknowledged(Instant now, IsUsedSince is_used_since);
+  Instant waits_since() const;
   bool may_burst_hide_close(Instant now) const;
   // The last reply that has had time to draw a reset, if no packet was lost.
   Instant known_open_at(Instant now) const;
@@ -92,7 +100,7 @@ class Presence {
 
   // How long a close or a reset may take to arrive, if no packet is lost.
   const Duration hold_time_;
-  std::function<bool()> has_acknowledged_all_;
+  std::function<Delivery()> delivery_;
   // Uses before this need no more evidence.
   Instant heard_at_;
   // The times of three replies: the last, one that waits out `hold_time_`, and one that has.
@@ -113,6 +121,8 @@ class Presence {
   Instant burst_ends_at_ = Instant::min();
   bool has_sender_caught_up_ = false;
   bool seeks_close_ = false;
+  // When more of the burst last came meanwhile. Its sender was not yet waiting for a reply.
+  Instant read_ahead_at_ = Instant::min();
   Instant stall_began_ = kNever;
   Instant stall_counts_until_ = Instant::min();
   Instant pause_counts_until_ = Instant::min();

@@ -1,6 +1,7 @@
 #include "gateway/sequencer.h"
 
 #include <algorithm>
+#include <iterator>
 
 namespace roamtree::gateway {
 namespace {
@@ -25,7 +26,14 @@ void Sequencer::add(Caller& caller, Ticket ticket, Call call) {
 }
 
 void Sequencer::release_held() {
-  while (!held_.empty() && next_due() <= clock_.now()) {
+  if (next_due() == kNever) return;
+  const Instant now = clock_.now();
+  if (now >= reservation_.ends_at()) {
+    reservation_.end(now);
+    std::ranges::move(added_, std::back_inserter(deferred_));
+    added_ = std::exchange(deferred_, {});
+  }
+  while (!held_.empty() && held_.begin()->first <= now) {
     added_.push_back(std::move(held_.extract(held_.begin()).mapped()));
   }
 }
@@ -35,6 +43,11 @@ void Sequencer::start_added() {
   const Instant now = clock_.now();
   note_slow_writes(now);
   for (Waiting& waiting : std::exchange(added_, {})) {
+    if (waiting.held_since == kNever &&
+        reservation_.defers(waiting.origin.connection, waiting.call)) {
+      deferred_.push_back(std::move(waiting));
+      continue;
+    }
     if (!has_its_place(waiting)) waiting.origin.number = ++last_number_;
     waiting.held_since = std::min(waiting.held_since, now);
     waiting.since = now;
@@ -64,6 +77,8 @@ bool Sequencer::admit_write(Waiting& waiting) {
   const Presence::Verdict verdict = presence.judge_write(now, held_for, [&](Instant time) {
     return uses_.by_another_since(time, waiting.origin.connection, waiting.call.key);
   });
+  if (verdict == kBegin || verdict == kRefuse)
+    reservation_.note_write(now, waiting.origin.connection);
   if (verdict == kRefuse || (verdict != kBegin && held_for >= timeout_)) {
     refuse_(waiting.origin,
             refusal(presence.has_departed()
@@ -79,6 +94,9 @@ bool Sequencer::admit_write(Waiting& waiting) {
   }
   if (verdict == kBegin) return true;
   if (verdict == kHoldAndReadAhead) waiting.caller->wake();
+  if (verdict == kAwaitAcknowledgement && held_for == 0ms && reservation_.may_begin(now)) {
+    reservation_.begin(now, waiting.origin.connection, waiting.caller->keys_to_write());
+  }
   held_.emplace(now + kTimeBetweenJudgements, std::move(waiting));
   return false;
 }

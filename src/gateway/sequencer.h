@@ -9,6 +9,8 @@
 //     "unknown", the library keeps it before all later calls (client/abandoned_writes.h).
 //  4. A call is judged only after the gateway has polled its sockets once more, and so has heard of
 //     every close that reached it before that call did.
+//  5. Calls for keys that another connection has reserved (reservation.h) are judged afterwards, in
+//     the order in which they came.
 //
 // Other writes to one key run together, so a hot key is no slower for this.
 #pragma once
@@ -16,6 +18,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <functional>
@@ -29,6 +32,7 @@
 #include "gateway/job.h"
 #include "gateway/key_uses.h"
 #include "gateway/presence.h"
+#include "gateway/reservation.h"
 
 namespace roamtree::gateway {
 
@@ -41,6 +45,8 @@ struct Caller {
   std::function<bool()> has_closed;
   // Has the connection served soon.
   std::function<void()> wake;
+  // The keys of the writes that have been read, and not yet added.
+  std::function<std::vector<std::string>()> keys_to_write;
 };
 
 // Names a call among those of all connections.
@@ -65,7 +71,9 @@ class Sequencer {
   void add(Caller& caller, Ticket ticket, Call call);
   bool has_added() const { return !added_.empty(); }
   // When a write that is held is next due. Call `release_held` then, before a poll.
-  Instant next_due() const { return held_.empty() ? kNever : held_.begin()->first; }
+  Instant next_due() const {
+    return std::min(held_.empty() ? kNever : held_.begin()->first, reservation_.ends_at());
+  }
   void release_held();
   // Call it after a poll, once the departures that the poll showed have been noted.
   void start_added();
@@ -119,6 +127,8 @@ class Sequencer {
   absl::btree_set<std::pair<std::string, uint64_t>> late_;
   uint64_t first_recent_ = 0;
   KeyUses uses_;
+  Reservation reservation_;
+  std::vector<Waiting> deferred_;
 };
 
 }  // namespace roamtree::gateway

@@ -16,8 +16,12 @@ class SequencerTest : public testing::Test, private Clock {
  protected:
   // A connection is made when it is first named.
   Caller& caller(uint64_t connection) {
-    Caller fresh{connection, Presence(time, 1ms, [this] { return replies_arrive; }),
-                 [this] { return kernel_has_seen_close; }, [] {}};
+    Caller fresh{connection,
+                 Presence(time, 1ms,
+                          [this] {
+                            return Delivery{!replies_arrive, silent_while_full};
+                          }),
+                 [this] { return kernel_has_seen_close; }, [] {}, [this] { return keys_to_write; }};
     return callers.try_emplace(connection, std::move(fresh)).first->second;
   }
   void pass(Duration length) {
@@ -57,6 +61,8 @@ class SequencerTest : public testing::Test, private Clock {
   std::map<uint64_t, Caller> callers;
   bool kernel_has_seen_close = false;
   bool replies_arrive = true;
+  std::optional<Duration> silent_while_full;
+  std::vector<std::string> keys_to_write;
   size_t refused = 0;
   Instant time{};
   Sequencer sequencer{10s, *this,
@@ -190,6 +196,48 @@ TEST_F(SequencerTest, AWriteToAUsedKeyBeginsOnceTheReplyBeforeItIsAcknowledged) 
   replies_arrive = true;
   pass(1ms);
   EXPECT_THAT(names(), ElementsAre("held"));
+}
+
+TEST_F(SequencerTest, AClientWhoseSocketIsFullMustHaveBeenHeardSinceTheKeyWasUsed) {
+  caller(1).presence.note_input(time, 100, false);
+  read_elsewhere("aisle");
+  time += 100ms;
+  read_elsewhere("seat");
+  caller(1).presence.note_reply(time);
+  silent_while_full = 50ms;
+  for (const char* key : {"aisle", "seat"}) send(1, {kPut, key, key});
+  EXPECT_THAT(names(), ElementsAre("aisle"));
+}
+
+TEST_F(SequencerTest, OneAcknowledgementServesManyWritesBesideAReader) {
+  caller(1).presence.note_input(time, 100, false);
+  keys_to_write.assign(100, "seat");
+  read_elsewhere("seat");
+  time += 1ms;
+  caller(1).presence.note_reply(time);
+  replies_arrive = false;
+  send(1, {kPut, "seat", "first"});
+  send(2, {kGet, "seat", "reader"});
+  send(3, {kGet, "aisle", "unrelated"});
+  replies_arrive = true;
+  pass(1ms);
+  replies_arrive = false;
+  send(1, {kPut, "seat", "second"});
+  EXPECT_THAT(names(), ElementsAre("first", "second", "unrelated"));
+  pass(80ms);
+  EXPECT_TRUE(running.contains("reader"));
+}
+
+TEST_F(SequencerTest, ABurstThatTakesLongToComeIsNoStall) {
+  Presence& presence = caller(1).presence;
+  time += 2s;
+  read_elsewhere("seat");
+  presence.note_input(time, 1448, false);
+  send(1, {kPut, "seat", "loaded"});
+  for (int segment = 0; segment < 2000; segment++, pass(1ms))
+    presence.note_input(time, 1448, false);
+  wait_out_holds();
+  EXPECT_THAT(names(), ElementsAre("loaded"));
 }
 
 TEST_F(SequencerTest, ABurstIsReadToItsEndBeforeItsFirstWriteToAUsedKey) {

@@ -29,6 +29,11 @@ tcp_info info_of(int socket) {
   return info;
 }
 
+bool has_unsent(int socket) {
+  int unsent = 0;
+  return ioctl(socket, SIOCOUTQNSD, &unsent) == 0 && unsent > 0;
+}
+
 }  // namespace
 
 std::variant<TlsContext, std::string> make_tls_context(const Settings& settings) {
@@ -182,8 +187,7 @@ bool Stream::has_waited_since_sending() const {
 
 bool Stream::wait_for_room(Duration silence) {
   if (!may_have_unsent_) return false;
-  int unsent = 0;
-  may_have_unsent_ = ioctl(socket_.get(), SIOCOUTQNSD, &unsent) == 0 && unsent > 0;
+  may_have_unsent_ = has_unsent(socket_.get());
   if (std::exchange(waits_for_room_, may_have_unsent_) != may_have_unsent_) {
     const int timeout_ms = waits_for_room_ ? 0 : static_cast<int>(silence / 1ms);
     setsockopt(socket_.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof timeout_ms);
@@ -198,11 +202,13 @@ std::function<bool()> Stream::close_detector() const {
   };
 }
 
-std::function<bool()> Stream::acknowledgement_detector() const {
+std::function<Delivery()> Stream::acknowledgement_detector() const {
   return [socket = socket_.get()] {
     const tcp_info info = info_of(socket);
-    // Replies for which the client has no room are not on their way. Only probes are.
-    return info.tcpi_unacked == 0 && info.tcpi_probes == 0;
+    Delivery delivery{.has_unacknowledged = info.tcpi_unacked != 0 || info.tcpi_probes != 0};
+    if (has_unsent(socket))
+      delivery.silent_while_full = 1ms * info.tcpi_last_ack_recv + kKernelTick;
+    return delivery;
   };
 }
 

@@ -12,6 +12,7 @@
 #include <string_view>
 #include <variant>
 
+#include "gateway/presence.h"
 #include "gateway/settings.h"
 #include "net/credentials.h"
 #include "net/handshake_worker.h"
@@ -62,8 +63,8 @@ class Stream {
   // Returns a function, for any thread, that tells whether the client has closed. Its answer means
   // nothing once the stream has been destroyed.
   std::function<bool()> close_detector() const;
-  // Likewise, whether the client has acknowledged all that is on its way.
-  std::function<bool()> acknowledgement_detector() const;
+  // Likewise, what has become of the replies.
+  std::function<Delivery()> acknowledgement_detector() const;
 
   bool may_read() const { return step_ ? step_->is_done() : may_read_; }
   bool has_hung_up() const { return hung_up_; }

@@ -66,13 +66,12 @@ std::string make_stream(FuzzedDataProvider& input) {
   return stream;
 }
 
-// A command that is beyond the limits becomes an empty word and its name.
+// A command that is beyond the limits becomes an empty word.
 std::optional<Words> next_or_skipped(RequestReader& reader, size_t command_bytes) {
   std::optional<Words> words = reader.next(command_bytes);
   if (!reader.is_beyond_limits()) return words;
-  words = Words{"", std::string(reader.name())};
   reader.skip_command();
-  return words;
+  return Words{""};
 }
 
 std::vector<Words> read_commands(std::string_view stream, size_t piece_bytes,
@@ -173,10 +172,8 @@ void converse(std::string_view stream, size_t piece_bytes, Settings settings, Ra
     // connection with no reply.
     RT_CHECK(replies <= shared_state.counters.commands);
     bool is_in_transaction = false;
-    bool has_selected = false;
     for (size_t index = 0; index < replies; index++) {
       const std::string& earlier = commands.at(index).front();
-      has_selected |= is_word(earlier, "select");
       if (is_word(earlier, "multi")) is_in_transaction = true;
       if (is_word(earlier, "exec") || is_word(earlier, "discard")) is_in_transaction = false;
     }
@@ -195,14 +192,12 @@ void converse(std::string_view stream, size_t piece_bytes, Settings settings, Ra
       RT_CHECK(reader.is_beyond_limits() && may_close(reader.name()));
       return;
     }
-    const Words& last = commands.at(replies);
-    const std::string& name = last.front().empty() ? last.back() : last.front();
+    const std::string& name = commands.at(replies).front();
     RT_CHECK(may_close(name));
     // The gateway's word is not enough. Such a scan fails only with a call, or behind one.
     const bool is_plain = commands.at(replies) == Words{"SCAN", "0"} && !has_password;
     RT_CHECK(!is_plain || has_failed_a_call);
-    RT_CHECK(name != "MGET" || has_failed(outcomes, replies) || replies < commands_of_stranger ||
-             has_selected);
+    RT_CHECK(name != "MGET" || has_failed(outcomes, replies) || replies < commands_of_stranger);
     return;
   }
   const bool had_fault = output.find("-ERR Protocol error") != output.npos ||
