@@ -66,13 +66,22 @@ std::string make_stream(FuzzedDataProvider& input) {
   return stream;
 }
 
+// A command that is beyond the limits becomes an empty word.
+std::optional<Words> next_or_skipped(RequestReader& reader, size_t command_bytes) {
+  std::optional<Words> words = reader.next(command_bytes);
+  if (!reader.is_beyond_limits()) return words;
+  reader.skip_command();
+  return Words{""};
+}
+
 std::vector<Words> read_commands(std::string_view stream, size_t piece_bytes,
                                  size_t command_bytes = kSmallCommandBytes) {
   RequestReader reader;
   std::vector<Words> commands;
   for (size_t at = 0; at < stream.size(); at += piece_bytes) {
     reader.feed(stream.substr(at, piece_bytes));
-    while (auto words = reader.next(command_bytes)) commands.push_back(std::move(*words));
+    while (auto words = next_or_skipped(reader, command_bytes))
+      commands.push_back(std::move(*words));
   }
   commands.push_back({reader.fault()});
   return commands;
@@ -178,7 +187,7 @@ void converse(std::string_view stream, size_t piece_bytes, Settings settings, Ra
       // The next command was never read whole, so it must be one that is too large.
       RequestReader reader;
       reader.feed(whole_stream);
-      for (size_t read = 0; read < replies; read++) RT_CHECK(reader.next(SIZE_MAX));
+      for (size_t read = 0; read < replies; read++) RT_CHECK(next_or_skipped(reader, SIZE_MAX));
       RT_CHECK(!reader.next(conversation.is_authenticated() ? 1100 << 10 : 4 << 10));
       RT_CHECK(reader.is_beyond_limits() && may_close(reader.name()));
       return;
