@@ -1,19 +1,27 @@
-# U13: a write in flight when its machine is cloned can be told both no and done
+# U13: a write in flight when its machine was cloned could be told both no and done
 
-**Decision.** Unchanged, on the argument below, which still needs a check by somebody else.
-Both answers are true by the promise of 0.4.0: "Each copy's writes are its own, and so are its answers".
+**Status: fixed.** Every write whose condition fails is logged again, and leaves a retry record.
+Servers ignore the mark `may_lose_unlogged`, so the clients of 0.6.0 and 0.7.0 are safe too.
+The client's rules for such answers, their model and four planted bugs are gone.
+It costs a commit for each loser, which [doubles the logged writes of `onsale`](unlogged-losers.md).
 
-It was found by [an attempt to break quick answers](attempts-to-break-quick-answers.md). One copy's insert is told *no*, which leaves no record. The seat is then freed, and the other copy's retry wins.
+## How it showed
 
-Each answer is linearizable in its own call: the key was present when the first copy was told so, and absent when the second inserted it. The write takes effect once.
-Had the machine been cloned a moment before the call, the copies would have made two writes, and got these same two answers with the same rows, in every release. So a program that can be cloned must bear this outcome already.
+[An attempt to break quick answers](attempts-to-break-quick-answers.md) found it by reading. One copy's insert was told *no*, which left no record. The seat was then freed, and the other copy's retry won.
 
-The other promise is that a retry "gets the first attempt's result". For one copy that holds: it accepts an unlogged no only while none of its attempts is in doubt, and then makes no more.
-Across processes it is promised only for a caller's ID, whose losses are always logged.
+## Cause
 
-If the two copies must count as one call, the only fix is to log every loser. After an unlogged no, the cluster's state is the same as if that attempt had been lost, and the retry of a lost attempt must be able to win.
-That means never setting `may_lose_unlogged` in `Engine::may_ship`, at a commit for each loser.
+A client accepted an unlogged no if none of *its* attempts was in doubt. It cannot know of a copy's.
 
-## A second opinion
+## The argument that failed
 
-A tester of time read the documents of 0.4.0, and judged that the two answers do break its third promise, narrowly. A retry "gets the first attempt's result", with no exception for clones, and if the shared attempt wins, both copies are told done for one insert. So U13 is open, and its fix is to log every loser.
+At first it was left, since each answer is linearizable in its own call, and a clone made a moment earlier would give the same two answers.
+A tester of time read the documents of 0.4.0, and judged otherwise. A retry "gets the first attempt's result", with no exception for clones. Nor are the copies two calls: if the shared attempt wins, both are told done.
+
+## Why nothing smaller works
+
+After an unlogged no, the cluster's state is the same as if that attempt had been lost, and the retry of a lost attempt must be able to win. A record in the home's memory would not survive an election.
+
+## Test
+
+`Loser.WhoseNoWentToAnotherCopyOfItsClientGetsTheSameNo` failed before the fix. A first version used two simulated clients with one seed, but their writes were not taken for one.

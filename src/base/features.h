@@ -116,9 +116,6 @@ inline constexpr FeatureLevel kWitnesses{5};
 // The directory names relays and a gap for links (balance/topology.h).
 inline constexpr FeatureLevel kTopology{5};
 
-// A write whose condition fails may be answered as a read (home/losers.h).
-inline constexpr FeatureLevel kUnloggedLosers{5};
-
 // The request ID table has generations, is changed in place, and may take more of a slice
 // (group/id_generations.h).
 inline constexpr FeatureLevel kIdGenerations{5};

@@ -267,11 +267,6 @@ bool Engine::may_ship(pb::Continuation& continuation, PeerId server) {
     }
     large_bytes_this_turn_ += bytes;
   }
-  if (pending->write.in_doubt.empty() && walk::can_lose_unlogged(continuation.write()) &&
-      directory_.get().feature_level() >= raw(kUnloggedLosers)) {
-    continuation.mutable_write()->set_may_lose_unlogged(true);
-    pending->write.last_marked_attempt = pending->attempt;
-  }
   pending->write.note_sent(group,
                            {pending->attempt, pending->sent_to->link, continuation.onward() > 0});
   return true;

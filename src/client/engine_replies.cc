@@ -57,8 +57,6 @@ void Engine::deliver(pb::Reply& reply) {
   if (rejects_id(reply) && pending->call->seeks_record()) return answered(*pending, reply);
   switch (reply.status()) {
     case pb::Reply::NO:
-      if (!pending->write.accepts_no(pending->attempt_of(reply.call()))) return;
-      [[fallthrough]];
     case pb::Reply::DONE:
       return answered(*pending, reply);
     case pb::Reply::MALFORMED:

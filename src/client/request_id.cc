@@ -112,12 +112,6 @@ void OpenWrite::note_sent(GroupId group, Doubt attempt) {
   in_doubt.push_back(attempt);
 }
 
-bool OpenWrite::accepts_no(uint64_t attempt) {
-  if (attempt > last_marked_attempt || planted(Bug::kAcceptAnyNo)) return true;
-  rule_out(&Doubt::attempt, attempt);
-  return !RT_REACHED_IF("client: a no came while another attempt was in doubt", !in_doubt.empty());
-}
-
 bool Sessions::identify(OpenWrite& write, Destination destination, Instant now,
                         pb::Write& attempt) {
   // Once an attempt is in doubt the date is fixed, and a wrong date would leave the write in doubt

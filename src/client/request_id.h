@@ -79,8 +79,6 @@ struct OpenWrite {
   absl::InlinedVector<Doubt, 2> in_doubt;
   // Its call has ended, but homes must still keep its records (abandoned_writes.h).
   bool is_abandoned = false;
-  // The latest attempt that was marked `may_lose_unlogged`.
-  uint64_t last_marked_attempt = 0;
 
   bool is_undated() const { return uses_session && created == kUndated; }
   // The sequence number, if the write must keep it because an attempt is in doubt.
@@ -88,9 +86,6 @@ struct OpenWrite {
     return session != nullptr && !in_doubt.empty() ? std::optional(sequence) : std::nullopt;
   }
   void note_sent(GroupId group, Doubt attempt);
-  // Takes a no to this attempt, and says whether it is the write's result. One that may not have
-  // been logged is not, while another attempt is in doubt: that one may win (home/losers.h).
-  bool accepts_no(uint64_t attempt);
   template <typename Value>
   void rule_out(Value Doubt::*field, Value value) {
     in_doubt.erase(std::ranges::remove(in_doubt, value, field).begin(), in_doubt.end());

@@ -13,13 +13,13 @@ uint64_t expiry_of(const LoggedWrite& write, uint64_t now_ms) {
   return write.ttl_ms == 0 ? tree::kNoExpiry : std::max(now_ms, write.ttl_from_ms) + write.ttl_ms;
 }
 
-}  // namespace
-
 bool condition_holds(const LoggedWrite& write, const std::optional<tree::Row>& row) {
   if (write.kind == pb::Write::INSERT) return !row;
   if (write.if_value) return row && row->value == *write.if_value;
   return row || (write.kind == pb::Write::PUT && !write.if_present);
 }
+
+}  // namespace
 
 bool returns_value(const LoggedWrite& write, const std::optional<tree::Row>& row) {
   if (write.kind == pb::Write::CANCEL) return false;

@@ -9,9 +9,6 @@
 
 namespace roamtree::group {
 
-// Whether a put, an insert or a delete that finds this row is made.
-bool condition_holds(const LoggedWrite& write, const std::optional<tree::Row>& row);
-
 // Whether the result of a write that finds this row holds the row's value.
 bool returns_value(const LoggedWrite& write, const std::optional<tree::Row>& row);
 

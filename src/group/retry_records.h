@@ -2,10 +2,12 @@
 //
 // A client that gets no reply cannot tell whether its write was applied, so it sends the write
 // again. Every attempt carries the same *request ID*. The log entry that applies a write also
-// stores its result as a *retry record*, even if its condition fails. (home/losers.h tells which
-// writes need no entry.) A later attempt finds the record, and gets the same result without being
-// run. Records are replicated state and move with their keys, so they survive a restart, a change
-// of leader and a move to another group.
+// stores its result as a *retry record*. A later attempt finds the record, and gets the same result
+// without being run. Records are replicated state and move with their keys, so they survive a
+// restart, a change of leader and a move to another group.
+//
+// A write whose condition fails needs its record too. Its client cannot know that no other attempt
+// will come, since its machine may have been cloned while the write was under way.
 //
 // There are two kinds of request ID, and their records are kept in two places:
 //

@@ -17,8 +17,6 @@ struct Counters {
   uint64_t top_visits = 0;
   uint64_t rejected = 0;
   uint64_t moves = 0;
-  // Of the writes, those that lost and were answered as reads.
-  uint64_t unlogged_writes = 0;
   // Batches of replies that were sent for their shipper to confirm (home/provisional_answers.h).
   uint64_t witnessed_batches = 0;
   // Of the writes, those of each kind that works on several keys.

@@ -40,7 +40,6 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
                    server.provisional_memory),
       reader_(leadership_, responder_, walker_, mirror_service_, expirer_, provisional_, clock_,
               server.counters, transport_.self(), settings.scan_window_bytes),
-      losers_(leadership_, responder_, expirer_, provisional_, server.counters),
       mover_(settings, leadership_, server.move_channel, walker_.routes(), clock_, transport_,
              server.recorder, server.counters),
       receiver_(leadership_, server.move_channel, mover_, server.meter),
@@ -65,7 +64,6 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
 void Home::take(pb::Continuation& continuation, const Arrival& arrival) {
   continuation.clear_pins_seen();
   if (answer_on_arrival(continuation, arrival)) return;
-  if (may_lose_unlogged(continuation) && id() != kTopGroup) losers_.note_arrival(continuation);
   if (walk::travels(continuation.write().kind())) {
     leadership_.refresh_clocks(clock_.now());
     writer_.note_arrival(continuation);
@@ -103,8 +101,7 @@ bool Home::needs_confirmation(const pb::Continuation& continuation) const {
   }
   if (id() == kTopGroup) return false;
   if (continuation.has_read_changes()) return stream_service_.needs_confirmation(continuation);
-  return (may_lose_unlogged(continuation) && !planted(Bug::kLoseUnconfirmed)) ||
-         !walk::changes_state(continuation) || writer_.depends_on_time(continuation);
+  return !walk::changes_state(continuation) || writer_.depends_on_time(continuation);
 }
 
 Instant Home::serve_confirmed() {
@@ -181,9 +178,6 @@ bool Home::run(pb::Continuation& continuation, Instant now, const Located& locat
 
   switch (continuation.operation_case()) {
     case pb::Continuation::kWrite:
-      if (may_lose_unlogged(continuation) && losers_.answer(continuation, *owned, located.place))
-        return true;
-      if (provisional_.has_begun()) return false;
       return atomic_writes_.write(continuation, *owned, now);
     case pb::Continuation::kOutcomeQuery:
       atomic_writes_.tell_outcome(continuation, *owned);

@@ -1,10 +1,10 @@
 // A group's home: what its leader does, for one term, with the continuations that reach it.
 //
-// A write gets its result from the log, unless it plainly loses (losers.h). Anything else is a
-// read, whose answer counts only once a majority has confirmed, after the call began, that this is
-// still the home. So no answer rests on a clock. Most reads are answered as they arrive, and the
-// replies wait (provisional_answers.h). The others wait first (raft/read_index.h). So does a write
-// that takes a hold, or may meet one, since the members also tell the time (member_clocks.h).
+// A write gets its result from the log. Anything else is a read, whose answer counts only once a
+// majority has confirmed, after the call began, that this is still the home. So no answer rests on
+// a clock. Most reads are answered as they arrive, and the replies wait (provisional_answers.h).
+// The others wait first (raft/read_index.h). So does a write that takes a hold, or may meet one,
+// since the members also tell the time (member_clocks.h).
 //
 // Then, while a majority keeps answering and the group owns the key, the home gives a continuation
 // to the Reader, the Writer or the MirrorService. One that cannot go on yet waits here for a while,
@@ -19,7 +19,6 @@
 #include "home/expirer.h"
 #include "home/leadership.h"
 #include "home/lookahead.h"
-#include "home/losers.h"
 #include "home/maintenance.h"
 #include "home/marks/mark_coordinator.h"
 #include "home/marks/mark_gate.h"
@@ -138,7 +137,6 @@ class Home {
   MirrorService mirror_service_;
   ProvisionalAnswers provisional_;
   Reader reader_;
-  Losers losers_;
   Mover mover_;
   Receiver receiver_;
   OrderFollower order_follower_;

@@ -59,7 +59,7 @@ void ProvisionalAnswers::end() {
   batch.bytes = batch.replies.size();
 }
 
-bool ProvisionalAnswers::may_rest_on_hold(uint64_t expiry_ms, uint32_t age_ms, bool is_write) {
+bool ProvisionalAnswers::may_rest_on_hold(uint64_t expiry_ms, uint32_t age_ms) {
   // A confirmation that takes most of the grace would come too late. An old call may have met that.
   if (age_ms >= grace_ms() / 2 || leadership_.is_shifting_holds()) return false;
   uint64_t now_ms = open_->judged_at_ms;
@@ -71,7 +71,7 @@ bool ProvisionalAnswers::may_rest_on_hold(uint64_t expiry_ms, uint32_t age_ms, b
     leadership_.reread_clocks();
     now_ms = expirer_.latest_ms();
   }
-  if (expiry_ms <= now_ms + (is_write ? grace_ms() : 0)) return false;
+  if (expiry_ms <= now_ms) return false;
   RT_REACHED("home: a provisional reply rested on a hold");
   open_->judged_at_ms = now_ms;
   return true;

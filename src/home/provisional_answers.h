@@ -64,10 +64,9 @@ class ProvisionalAnswers {
   void end();
   bool has_begun() const { return open_ != nullptr; }
   // Whether a reply that is being made may rest on a hold that ends at this time. If not, the call,
-  // which began `age_ms` ago, must wait for a majority first. A read may show a hold during its
-  // grace, but a write may not lose to it then, and so `is_write` leaves that much more.
-  bool may_rest_on(uint64_t expiry_ms, uint32_t age_ms, bool is_write = false) {
-    return expiry_ms == tree::kNoExpiry || may_rest_on_hold(expiry_ms, age_ms, is_write);
+  // which began `age_ms` ago, must wait for a majority first.
+  bool may_rest_on(uint64_t expiry_ms, uint32_t age_ms) {
+    return expiry_ms == tree::kNoExpiry || may_rest_on_hold(expiry_ms, age_ms);
   }
 
   // Sends what may be sent. Returns when it should next be called.
@@ -86,7 +85,7 @@ class ProvisionalAnswers {
     size_t bytes = 0;
   };
 
-  bool may_rest_on_hold(uint64_t expiry_ms, uint32_t age_ms, bool is_write);
+  bool may_rest_on_hold(uint64_t expiry_ms, uint32_t age_ms);
   uint64_t grace_ms() const { return settings_.expiry.grace / 1ms; }
   bool send_to_be_witnessed(Batch& batch, const raft::Witnesses& witnesses);
   void release_confirmed();

@@ -6,9 +6,8 @@
 //   3. Every replica applies the entry alike, and the Group decides its result (group/group.h).
 //   4. `applied` is given that result, and only then is the caller answered.
 //
-// A write that comes here is logged even if its condition will fail; losers.h has the others. If
-// the home is deposed between 2 and 4, the caller is told that the outcome is in doubt, and may
-// retry with the same request ID.
+// So a write goes through the log even if its condition will fail. If the home is deposed between 2
+// and 4, the caller is told that the outcome is in doubt, and may retry with the same request ID.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

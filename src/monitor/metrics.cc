@@ -27,8 +27,6 @@ constexpr auto kCounters = std::to_array<Renaming>({
     {"writes", "roamtree_writes_total", "Writes run by this server's homes."},
     {"witnessed_batches", "roamtree_witnessed_batches_total",
      "Batches of replies that a follower was to confirm to their client or relay."},
-    {"unlogged_writes", "roamtree_unlogged_writes_total",
-     "Writes whose condition failed, and that needed no log entry."},
     {"atomics", "roamtree_atomics_total", "Atomics, adds and touches that its homes logged."},
     {"prepares", "roamtree_prepares_total", "Parts of other groups' writes that its homes logged."},
     {"claims", "roamtree_claim_visits_total", "Visits of claims that its homes logged."},

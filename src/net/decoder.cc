@@ -72,9 +72,6 @@ std::string_view Decoder::take_common_fields(std::string_view bytes, Message& me
     case varint_tag(pb::Write::kTtlMsFieldNumber):
       write.set_ttl_ms(field.value());
       return true;
-    case varint_tag(pb::Write::kMayLoseUnloggedFieldNumber):
-      write.set_may_lose_unlogged(field.value() != 0);
-      return true;
     case fixed64_tag(pb::Write::kNonceFieldNumber):
       write.set_nonce(field.value());
       return true;

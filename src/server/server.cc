@@ -294,7 +294,6 @@ std::vector<std::pair<std::string, double>> Server::counters() {
       {"scans", homes.scans},
       {"writes", homes.writes},
       {"witnessed_batches", homes.witnessed_batches},
-      {"unlogged_writes", homes.unlogged_writes},
       {"atomics", homes.atomics},
       {"prepares", homes.prepares},
       {"claims", homes.claims},

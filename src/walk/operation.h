@@ -13,7 +13,6 @@
 
 #include "base/features.h"
 #include "base/key_ranges.h"
-#include "base/probes.h"
 #include "proto/walk.pb.h"
 
 namespace roamtree::walk {
@@ -140,15 +139,6 @@ inline Traits traits_of(const pb::Continuation& continuation) {
 
 inline bool changes_state(const pb::Continuation& continuation) {
   return traits_of(continuation).changes_state;
-}
-
-// Whether an attempt at this write may be marked `may_lose_unlogged` (home/losers.h). A versioned
-// write is not, since its conflict is what renews its caller's copy of the leaf.
-inline bool can_lose_unlogged(const pb::Write& write) {
-  if (write.has_leaf()) return false;
-  if (!write.has_session_id() && !planted(Bug::kLoseUnderCallersId)) return false;
-  return write.kind() == pb::Write::INSERT || write.kind() == pb::Write::DELETE ||
-         (write.kind() == pb::Write::PUT && (write.if_present() || write.has_if_value()));
 }
 
 // Covers every key that a well-formed write with this key and value may read or change.

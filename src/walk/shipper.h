@@ -25,8 +25,7 @@ namespace roamtree::walk {
 // Whether a home may answer this before a majority has confirmed it (home/provisional_answers.h).
 inline bool may_be_answered_on_arrival(const pb::Continuation& continuation) {
   return !continuation.detoured() && !continuation.has_trace() &&
-         (is_read(continuation) || continuation.has_check() ||
-          continuation.write().may_lose_unlogged());
+         (is_read(continuation) || continuation.has_check());
 }
 
 // The client or relay that shipped the continuation straight to this server, and takes its reply.

@@ -115,7 +115,6 @@ pb::Continuation Rig::draw(Mix mix) {
 void Rig::draw_write(pb::Write& write) {
   write.set_kind(random_.chance(0.5) ? pb::Write::INSERT : pb::Write::DELETE);
   if (write.kind() == pb::Write::INSERT) write.set_value("customer");
-  write.set_may_lose_unlogged(true);
   write.set_nonce(calls_);
   pb::SessionId& id = *write.mutable_session_id();
   id.set_session(1);

@@ -7,7 +7,7 @@ from cluster import *
 
 counters, watching = collections.Counter(), True
 COUNTED = "relayed mirrored_reads mirrored_changes checks moves stale_routes shipped_on replicas_set_aside".split()
-COUNTED += ["unlogged_writes", "witnessed_batches", "leader_stalls"]
+COUNTED += ["witnessed_batches", "leader_stalls"]
 FAULTS = vars(faults) | vars(sizes) | vars(stalls) | vars(standby)
 
 
@@ -285,9 +285,8 @@ def sum_up():
     json.dump(counters, open("counters.json", "w"))
     if counters["adaptive clients' ships"] and counters["adaptive clients' mirrored_reads"]:
         claim("B9", True, "adaptive clients shipped, and read mirrors")
-    for promise, counter in ("G64", "witnessed_batches"), ("G65", "unlogged_writes"):
-        if counters["servers' " + counter]:
-            claim(promise, True, "the servers counted " + counter)
+    if counters["servers' witnessed_batches"]:
+        claim("G64", True, "the servers counted witnessed_batches")
 
 
 threading.excepthook = give_up

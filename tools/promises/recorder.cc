@@ -198,7 +198,7 @@ int64_t life_of(RequestId& id, int64_t left = -1) {
   return date - horizon;
 }
 
-// Clients then fight over a few registers and holds. Only a write with no ID may lose unlogged.
+// Clients then fight over a few registers and holds.
 const bool kRivals = getenv("RIVALS") != nullptr;
 
 void write(Call c, bool needs_id) {

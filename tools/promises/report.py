@@ -12,7 +12,6 @@ MECHANISMS = {
     "relayed": "servers' relayed",
     "topologies": "changes of topology",
     "witnessed": "servers' witnessed_batches",
-    "unlogged": "servers' unlogged_writes",
     "takeovers": "servers' leader_stalls",
     "watched": "changes watched",
     "instants": "instants",

@@ -16,7 +16,7 @@ if(ROAMTREE_TESTS)
   set(here ${CMAKE_CURRENT_SOURCE_DIR})
   add_test(NAME sim_is_deterministic COMMAND ${here}/check-determinism ${sim})
   add_executable(planted-stories EXCLUDE_FROM_ALL
-                 planted/main.cc doubtful_time_test.cc five_replicas_test.cc loser_test.cc
+                 planted/main.cc doubtful_time_test.cc five_replicas_test.cc
                  mark_test.cc retirement_test.cc watch_test.cc witness_test.cc
                  ${PROJECT_SOURCE_DIR}/src/store/fingerprint_table_test.cc)
   target_link_libraries(planted-stories roamtree_sim GTest::gmock)

@@ -1,4 +1,4 @@
-// A write whose condition fails is answered with no log entry (home/losers.h).
+// A write whose condition fails has one result, whatever becomes of its attempts.
 #include "sim/story.h"
 
 namespace roamtree::sim {
@@ -17,14 +17,6 @@ class Loser : public Story {
     ASSERT_TRUE(alice.put("aisle", "free").ok());
     ASSERT_TRUE(bob.put("seat", "bob").ok());
     ASSERT_EQ(alice.erase("window").outcome, Outcome::kNo);
-    unlogged_before = total_of("unlogged_writes", cluster);
-  }
-
-  double unlogged() { return total_of("unlogged_writes", cluster) - unlogged_before; }
-
-  uint64_t last_index() {
-    const GroupId group = cluster.owner_of("seat");
-    return raw(cluster.leader_of(group).process().replicas().find(group)->last_index());
   }
 
   Trap& trap_replies_to_alice(pb::Reply::Status status) {
@@ -34,13 +26,10 @@ class Loser : public Story {
              message.reply().status() == status;
     });
   }
-
-  double unlogged_before = 0;
 };
 INSTANTIATE_TEST_SUITE_P(, Loser, testing::Values(Policy::kAdaptive, Policy::kShip));
 
-TEST_P(Loser, OfEachKindIsToldWhatItLostToAndLogsNothing) {
-  const uint64_t before = last_index();
+TEST_P(Loser, OfEachKindIsToldWhatItLostTo) {
   for (const Result& result :
        {alice.insert("seat", "alice"), alice.put("seat", "alice", {.if_value = "carol"}),
         alice.erase("seat", {.if_value = "carol"})}) {
@@ -48,8 +37,6 @@ TEST_P(Loser, OfEachKindIsToldWhatItLostToAndLogsNothing) {
     EXPECT_EQ(result.value, "bob");
   }
   EXPECT_EQ(alice.erase("window").outcome, Outcome::kNo);
-  EXPECT_EQ(unlogged(), 4);
-  EXPECT_EQ(last_index(), before);
 }
 
 TEST_P(Loser, ToAHoldIsToldItsTimeLeftAndWinsOnceItHasEnded) {
@@ -57,7 +44,6 @@ TEST_P(Loser, ToAHoldIsToldItsTimeLeftAndWinsOnceItHasEnded) {
   const Result lost = alice.insert("seat", "alice", {.ttl = 1h});
   EXPECT_EQ(lost.outcome, Outcome::kNo);
   EXPECT_GT(lost.ttl, 1s);
-  EXPECT_EQ(unlogged(), 1);
   cluster.wait(2200ms);
   EXPECT_TRUE(alice.insert("seat", "alice").ok());
 }
@@ -67,10 +53,23 @@ TEST_P(Loser, WithACallersIdStillLosesWhenItIsRepeated) {
   EXPECT_EQ(alice.insert("seat", "alice", options).outcome, Outcome::kNo);
   ASSERT_TRUE(bob.erase("seat").ok());
   EXPECT_EQ(alice.insert("seat", "alice", options).outcome, Outcome::kNo);
-  EXPECT_EQ(unlogged(), 0);
 }
 
-TEST_P(Loser, IgnoresALateNoWhileItsSecondAttemptMayWin) {
+// If Alice's machine is cloned meanwhile, one copy may get that no while the other tries again.
+TEST_P(Loser, WhoseNoWentToAnotherCopyOfItsClientGetsTheSameNo) {
+  Trap& no = trap_replies_to_alice(pb::Reply::NO);
+  const auto& result = alice.begin(kTakeSeat);
+  ASSERT_TRUE(cluster.wait_for(no));
+  no.disarm();
+  ASSERT_TRUE(bob.erase("seat").ok());
+  ASSERT_FALSE(result.has_value());
+  ASSERT_TRUE(cluster.wait_for(result));
+  EXPECT_EQ(result->outcome, Outcome::kNo);
+  EXPECT_EQ(result->value, "bob");
+  EXPECT_EQ(bob.get("seat").outcome, Outcome::kNo);
+}
+
+TEST_P(Loser, ThatAcceptsALateNoDoesNotWinWithItsSecondAttempt) {
   Trap& no = trap_replies_to_alice(pb::Reply::NO);
   const auto& result = alice.begin(kTakeSeat);
   ASSERT_TRUE(cluster.wait_for(no));
@@ -80,8 +79,9 @@ TEST_P(Loser, IgnoresALateNoWhileItsSecondAttemptMayWin) {
   ASSERT_TRUE(bob.erase("seat").ok());
   second.release();
   ASSERT_TRUE(cluster.wait_for(result));
-  EXPECT_TRUE(result->ok());
-  EXPECT_EQ(bob.get("seat").value, "alice");
+  EXPECT_EQ(result->outcome, Outcome::kNo);
+  cluster.wait(100ms);
+  EXPECT_EQ(bob.get("seat").outcome, Outcome::kNo);
 }
 
 TEST_P(Loser, DoesNotLoseToItsOwnSecondAttempt) {
@@ -92,8 +92,9 @@ TEST_P(Loser, DoesNotLoseToItsOwnSecondAttempt) {
   ASSERT_TRUE(cluster.wait_for(first));
   first.disarm();
   ASSERT_TRUE(cluster.wait_for(done));
+  const auto answers = done.caught();
   first.release();
-  ASSERT_TRUE(cluster.wait_until([&] { return unlogged() == 1; }));
+  ASSERT_TRUE(cluster.wait_until([&] { return done.caught() > answers; }));
   cluster.wait(50ms);
   done.release();
   ASSERT_TRUE(cluster.wait_for(result));
@@ -108,17 +109,6 @@ TEST_P(Loser, IsNotAnsweredByAHomeThatHearsNoMajority) {
   replication.release();
   ASSERT_TRUE(cluster.wait_for(result));
   EXPECT_EQ(result->outcome, Outcome::kNo);
-}
-
-TEST(LoserBelowItsLevel, IsNotMarked) {
-  ClusterSettings settings;
-  settings.server.control_plane.feature_level = kNonces;
-  Cluster cluster(settings);
-  found(cluster);
-  const Trap& marked = cluster.intercept(
-      [](const Message& message) { return message.continuation().write().may_lose_unlogged(); });
-  EXPECT_EQ(cluster.add_client().erase("seat").outcome, Outcome::kNo);
-  EXPECT_EQ(marked.caught(), 0);
 }
 
 }  // namespace

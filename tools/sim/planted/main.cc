@@ -20,7 +20,6 @@ int main(int argc, char** argv) {
       {"drop-subscriptions-in-move", Bug::kDropSubscriptionsInMove},
       {"mark-before-scan-ends", Bug::kMarkBeforeScanEnds},
       {"log-mark-late", Bug::kLogMarkLate},
-      {"lose-unconfirmed", Bug::kLoseUnconfirmed},
       {"split-batch-at-mark", Bug::kSplitBatchAtMark},
       {"decide-without-asking", Bug::kDecideWithoutAsking},
       {"ignore-witness-clock", Bug::kIgnoreWitnessClock}};
