@@ -13,6 +13,7 @@
 
 #include "base/features.h"
 #include "base/key_ranges.h"
+#include "base/probes.h"
 #include "proto/walk.pb.h"
 
 namespace roamtree::walk {
