@@ -10,36 +10,36 @@ constexpr milliseconds kLargestStep = 1min;
 // As long as a server ignores a jump by default.
 constexpr Duration kJumpWait = 10min;
 
-milliseconds course_of(const Clock& clock) {
-  return clock.wall().time_since_epoch() -
-         std::chrono::floor<milliseconds>(clock.now().time_since_epoch());
-}
-
 }  // namespace
+
+CertificateTime::Reading::Reading(const Clock& clock)
+    : at(clock.now()), course(std::chrono::floor<milliseconds>(clock.wall_less_monotonic())) {}
 
 CertificateTime& CertificateTime::of_process() {
   static constinit CertificateTime time;
   return time;
 }
 
-void CertificateTime::believe(const Clock& clock) {
-  course_ = course_of(clock);
+void CertificateTime::believe(const Reading& reading) {
+  course_ = reading.course;
   jumped_to_ = course_.load();
 }
 
-std::optional<WallTime> CertificateTime::before_jump(const Clock& clock) {
+std::optional<WallTime> CertificateTime::before_jump(const Reading& reading) {
   const milliseconds former = course_;
-  const milliseconds jump = course_of(clock) - former;
+  const milliseconds jump = reading.course - former;
   if (former != 0ms && std::chrono::abs(jump) > kLargestStep) {
-    const Instant now = clock.now();
+    const Instant now = reading.at;
     seen_at_ = now;
     if (std::chrono::abs(former + jump - jumped_to_.load()) > kLargestStep) {
       jumped_at_ = now;
       jumped_to_ = former + jump;
     }
-    if (now - kJumpWait < jumped_at_.load()) return clock.wall() - jump;
+    if (now - kJumpWait < jumped_at_.load()) {
+      return WallTime(std::chrono::floor<milliseconds>(now.time_since_epoch()) + former);
+    }
   }
-  believe(clock);
+  believe(reading);
   return std::nullopt;
 }
 

@@ -18,15 +18,25 @@ namespace roamtree::net {
 
 class CertificateTime {
  public:
+  // Both clocks, at one moment.
+  struct Reading {
+    explicit Reading(const Clock& clock);
+
+    Instant at;
+    // The wall clock minus the monotonic clock.
+    std::chrono::milliseconds course;
+  };
+
   // The one that all links go by.
   static CertificateTime& of_process();
 
   // Takes the clock's present course for the right one. Call it when the process's own certificate
   // has first been found good.
-  void believe(const Clock& clock);
+  void believe(const Clock& clock) { believe(Reading(clock)); }
   bool has_course() const { return course_.load() != std::chrono::milliseconds{}; }
   // What the wall clock would say had it not jumped. Empty if it has not, or long enough ago.
-  std::optional<WallTime> before_jump(const Clock& clock);
+  std::optional<WallTime> before_jump(const Reading& reading);
+  std::optional<WallTime> before_jump(const Clock& clock) { return before_jump(Reading(clock)); }
   // As of the last of those calls.
   bool is_in_jump() const { return jumped_to_.load() != course_.load(); }
   // The jump may have ended unseen, unless the clock has been looked at since `since`. If the clock
@@ -36,7 +46,9 @@ class CertificateTime {
   }
 
  private:
-  // The wall clock minus the monotonic clock. Zero until a course has been believed.
+  void believe(const Reading& reading);
+
+  // Zero until a course has been believed.
   std::atomic<std::chrono::milliseconds> course_{};
   // The course that the latest jump led to, and when that was first seen.
   std::atomic<std::chrono::milliseconds> jumped_to_{};

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "net/clock_watch.h"
+
 namespace roamtree::net {
 namespace {
 
@@ -35,6 +37,16 @@ TEST_F(CertificateTimeTest, AJumpWhoseEndNobodySawDoesNotShortenTheNext) {
   EXPECT_EQ(time.before_jump(*this), true_wall());
   passed += 24h;
   error = -kYear;
+  EXPECT_EQ(time.before_jump(*this), true_wall());
+}
+
+TEST_F(CertificateTimeTest, NorIfTheProcessWasStoppedJustAfterItsLoopHadReadTheClock) {
+  error = 2 * kYear;
+  passed += 1h;
+  EXPECT_EQ(time.before_jump(*this), true_wall());
+  const Instant read_by_the_loop = now();
+  passed += 24h;
+  ClockWatch().look(read_by_the_loop, *this, time);
   EXPECT_EQ(time.before_jump(*this), true_wall());
 }
 

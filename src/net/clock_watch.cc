@@ -5,9 +5,6 @@
 #include <cerrno>
 #include <limits>
 
-#include "net/certificate_time.h"
-#include "net/system_clock.h"
-
 namespace roamtree::net {
 namespace {
 
@@ -15,15 +12,19 @@ constexpr Duration kLookInterval = 1s;
 
 }  // namespace
 
-void ClockWatch::look(Instant now) {
-  CertificateTime& time = CertificateTime::of_process();
+// The process may be stopped between any two lines. So the jump is judged by a reading from before
+// the kernel was asked, or by the one that has decided whether it is a new jump.
+void ClockWatch::look(Instant now, const Clock& clock, CertificateTime& time) {
   if (now >= look_at_) {
+    CertificateTime::Reading reading(clock);
     // A loop that looks on time sees each step, and a small one must not prolong the jump.
     // A new loop, as in the child of a fork, has no timer to ask.
-    if (look_at_ == Instant{} || (timer_ && was_clock_set()))
-      time.forget_jump_unless_seen(now - 2 * kLookInterval);
-    time.before_jump(SystemClock());
-    look_at_ = now + kLookInterval;
+    if (look_at_ == Instant{} || (timer_ && was_clock_set())) {
+      reading = CertificateTime::Reading(clock);
+      time.forget_jump_unless_seen(reading.at - 2 * kLookInterval);
+    }
+    time.before_jump(reading);
+    look_at_ = reading.at + kLookInterval;
   }
   if (!time.is_in_jump()) {
     timer_ = {};

@@ -6,14 +6,17 @@
 #pragma once
 
 #include "base/clock.h"
+#include "net/certificate_time.h"
 #include "net/socket.h"
+#include "net/system_clock.h"
 
 namespace roamtree::net {
 
 class ClockWatch {
  public:
   // Call this in every turn, before any handshake.
-  void look(Instant now);
+  void look(Instant now) { look(now, SystemClock(), CertificateTime::of_process()); }
+  void look(Instant now, const Clock& clock, CertificateTime& time);
   // When the loop should next take a turn for this.
   Instant due() const;
 
