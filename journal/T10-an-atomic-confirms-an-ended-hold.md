@@ -1,6 +1,9 @@
 # T10: an `atomic` confirmed a hold that had ended while it waited
 
-**Status: partly fixed.** A decision is logged only while every hold that its parts found is sure to stand. Otherwise the home makes another attempt.
+**Status: fixed.** A write of several steps takes effect at an instant at which every hold that it found still stands.
+It is logged before the first of them may end, and reads that arrive after that end wait until it has been applied.
+If it cannot be logged in time, it [pins all its keys and judges its holds again](T13-holds-that-end-in-turn-starve-an-atomic.md).
+[`part_holds.h`](../src/home/atomic/part_holds.h) has the rules.
 
 ## How it showed
 
@@ -10,23 +13,25 @@ A tester who checked a record of calls paused a third home for 130 ms. Alice's p
 
 A part judged a hold when it pinned it. A pin stops writes, but not time, and the decision never learned when the hold would end.
 
-## Fix
+## The first fix, and what broke it
 
-A part tells the first end of its holds, and its own time (`home/atomic/part_holds.h`). The deciding home counts that time left from the start of its attempt, so groups whose times differ need no comparing.
-Nothing that replicas apply has changed.
+A part tells the first end of its holds, and its own time. The deciding home counts that time left from when it asked, so groups whose times differ need no comparing. It made another attempt if the time had run out. A tester of time found two things.
+
+- The check was made when the decision was logged, but to a reader the write took effect at its commit. With two followers paused for 0.2 s, Bob took an ended seat, and then read the counter as it was before Alice's write.
+- Each new attempt could meet the next hold's end. That was T13.
+
+## The second fix
+
+The home notes when the first hold of each logged write ends (`HoldEnds`). A read that arrives later waits until that write has been applied.
+
+To hold back only the reads of the keys that it writes, as the tester proposed, is not enough. The write may have read what an earlier entry wrote, so that entry must be seen too. All reads of the group wait, the checks of mirrors among them.
+An `atomic` within one group had the same fault, and has the same fix.
 
 ## Test
 
-`AtomicHolds.OneThatEndsBeforeTheDecisionIsNotMadePermanent` and `.NorIsItReadBesideALaterWrite` failed before the fix. The tester's script passes.
+`AtomicHolds.OneThatEndsBeforeTheDecisionIsNotMadePermanent` and `.NorIsItReadBesideALaterWrite` failed before the first fix. `.AReadAfterTheEndWaitsForTheDecisionThatRestsOnIt`, `.AndForTheWritesAheadOfThat` and `.AndForAWriteWithinOneGroup` failed before the second. Both testers' scripts pass.
 
 ## Cost, and what is left
 
-Each key of a PREPARE is looked up once more, in a branch that has holds. A write across groups cannot confirm a hold in the last attempt's length of its life.
+Each key that a step reads is looked up once more, in a branch that has holds. When a hold ends during the commit of a write that rests on it, the group's reads wait for the rest of that commit.
 The time left is counted on the deciding home's clock alone. By reading, a pause of that machine with its clock, too short to depose it, would hide the end. That was not tried.
-
-## The attempt to break it
-
-A tester of time found two things.
-
-- The check is made when the decision is logged, but reads of the deciding group's keys do not wait for its commit. With two followers paused for 0.2 s, Bob took an ended seat, and then read the counter as it was before Alice's write. That is still open, as T10. Such reads would have to wait for a logged decision whose holds may have ended.
-- The fix starved an `atomic` over 250 holds that ended 50 ms apart, at a round trip of 20 ms: each attempt met the next end. Steps that only put or erase now rest on no hold (`AtomicHolds.ThatEndInTurnDoNotHoldUpAWriteThatOnlyErasesThem`). For steps that read, the refusal stays, as T13, since the alternative is the wrong answer.

@@ -36,7 +36,7 @@ The time ran away by 5 s an entry, and most seeds of `InAnUpgrade/ClockStorm` st
 So after a reboot it tells 0.4.0 that it is still starting, until it has heard every fellow member and is within a second of them. That is what 0.4.0 allows a step of its own clock. Release 0.5.0 has no such flag.
 
 **Two reboots before the first anchors.** Nothing then says what the clocks were. Counting that as an outage would be safe, but 0.4.0 does not log the time of an idle group, and has logged nothing that lets synchronised clocks vouch.
-Every upgrade with all machines off, and every old directory, would get back holds that had ended long ago. So those clocks are believed, as 0.4.0 would have believed them.
+Every upgrade with all machines off, and every old directory, would get back holds that had ended long ago. So those clocks were believed, as 0.4.0 would have believed them, [until 0.8.0](T7-holds-in-an-upgrade-and-after-a-load.md).
 
 ## Tests
 

@@ -2,7 +2,8 @@
 //
 // Each group whose time differs from its members' wall clocks is relabelled to them
 // (group/group_time.h). Following a wrong clock would make request IDs too old, so nothing is asked
-// unless every server's clock agrees with the operator's own.
+// unless every server's clock agrees with the operator's own. A clock may jump after that, so the
+// request states the operator's time, and each home checks again.
 #include <fmt/format.h>
 
 #include "admin/task.h"
@@ -25,6 +26,9 @@ class ResetTimeTask final : public AdminTask {
     if (std::string problem = check_clocks(status); !problem.empty()) {
       return finish(asked_ ? Outcome::kUnknown : Outcome::kBadInput, std::move(problem));
     }
+    // A server that has just died is still said to be heard for a moment, so this waits.
+    unchecked_ = find_unchecked_server(status);
+    if (!unchecked_.empty()) return;
     const Instant now = context_.clock.now();
     if (!asked_ || is_unfinished(status)) settled_at_ = now + kSettlingTime;
     if (now >= settled_at_) {
@@ -32,11 +36,14 @@ class ResetTimeTask final : public AdminTask {
     }
     asked_ = true;
     for (const ClusterStatus::Server& server : status.servers) {
-      if (server.up) message_to(server.address).mutable_reset_time();
+      if (!server.up) continue;
+      const uint64_t own_ms = to_unix_ms(context_.clock.wall());
+      message_to(server.address).mutable_reset_time()->set_wall_ms(own_ms);
     }
   }
 
   AdminResult give_up() const override {
+    if (!unchecked_.empty()) return {asked_ ? Outcome::kUnknown : Outcome::kRefused, unchecked_};
     if (!asked_) return AdminTask::give_up();
     return {Outcome::kUnknown,
             "Not every group could be reset. See `roamtree status` for one that has no leader, and "
@@ -60,6 +67,17 @@ class ResetTimeTask final : public AdminTask {
     return "";
   }
 
+  static std::string find_unchecked_server(const ClusterStatus& status) {
+    for (const ClusterStatus::Server& server : status.servers) {
+      if (server.up || server.heard_by.empty()) continue;
+      return fmt::format(
+          "The clock of {} cannot be checked, since it does not answer this machine, though {} "
+          "hears it; run this where every running server can be reached.",
+          server.address, server.heard_by);
+    }
+    return "";
+  }
+
   static bool is_unfinished(const ClusterStatus& status) {
     bool remains = false;
     for (const ClusterStatus::Group& group : status.groups) {
@@ -70,6 +88,8 @@ class ResetTimeTask final : public AdminTask {
   }
 
   bool asked_ = false;
+  // Why the latest survey could not check some clock. Empty if it could.
+  std::string unchecked_;
   Instant settled_at_ = kNever;
 };
 

@@ -104,6 +104,10 @@ inline constexpr FeatureLevel kAtomicWrites{4};
 inline constexpr FeatureLevel kStepsInPlace{5};
 inline constexpr FeatureLevel kSharedResolutions{5};
 
+// Its steps can be run again under their own pins, as of one instant, and its new holds begin
+// together though their groups' times differ (home/atomic/part_holds.h).
+inline constexpr FeatureLevel kOneInstantForHolds{7};
+
 // Count, and the operations that travel from home to home (walk/travel.h).
 inline constexpr FeatureLevel kTravel{4};
 

@@ -12,14 +12,17 @@ namespace roamtree::control {
 namespace {
 
 // Whether a new voter is about to be anchored (group/group_time.h). If the voter that it replaces
-// left first, one silent member would leave the group with nobody to measure its time.
+// left first, one silent member would leave the group with nobody to measure its time. The same
+// goes for a group that still has the anchor of a voter that has left.
 bool awaits_an_anchor(const replica::Replica& replica, const net::Transport& transport) {
   const pb::Timekeeping* timekeeping = home::group_of(replica).time().timekeeping();
-  return timekeeping != nullptr && std::ranges::any_of(replica.members(), [&](PeerId voter) {
-           return transport.silence_of(voter) < home::MemberClocks::kVoteLife &&
-                  std::ranges::count(timekeeping->anchors(), raw(voter),
-                                     &pb::Timekeeping::Anchor::member) == 0;
-         });
+  if (timekeeping == nullptr) return false;
+  if (home::must_shed_an_anchor(replica.latest_membership(), *timekeeping)) return true;
+  return std::ranges::any_of(replica.members(), [&](PeerId voter) {
+    return transport.silence_of(voter) < home::MemberClocks::kVoteLife &&
+           std::ranges::count(timekeeping->anchors(), raw(voter),
+                              &pb::Timekeeping::Anchor::member) == 0;
+  });
 }
 
 // From this level, founders keep their addresses on their disks along with the first directory.

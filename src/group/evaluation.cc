@@ -46,6 +46,7 @@ std::optional<int64_t> parse_number(std::string_view text) {
 
 void Evaluation::clear(NodeId leaf_hint) {
   leaf_hint_ = leaf_hint;
+  own_intent_ = 0;
   steps_.clear();
   keys_.clear();
   places_.clear();
@@ -79,7 +80,7 @@ Verdict Evaluation::read_rows(uint64_t now_ms) {
       }
     }
     const Access access = key.is_written || key.has_expired_row ? Access::kWrite : Access::kRead;
-    is_pinned |= intents_.has_pins() && intents_.blocks(key.key, access);
+    is_pinned |= intents_.has_pins() && intents_.blocks_despite(own_intent_, key.key, access);
   }
   if (!is_complete) return Verdict::kNodeMissing;
   return is_pinned ? Verdict::kHeldUp : Verdict::kPassed;

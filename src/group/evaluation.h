@@ -51,6 +51,8 @@ class Evaluation {
 
   // `leaf_hint` is as in LoggedWrite.
   void clear(NodeId leaf_hint);
+  // Until the next `clear`, the pins of this intent hold no step up.
+  void ignore_pins_of(uint64_t intent) { own_intent_ = intent; }
   // `index` is the step's place in its write, and `owned` holds its key. The step's bytes must live
   // until the next `clear`.
   void add(uint32_t index, const walk::StepView& step, OwnedBranch& owned);
@@ -78,6 +80,7 @@ class Evaluation {
   const Intents& intents_;
 
   NodeId leaf_hint_ = kNoNode;
+  uint64_t own_intent_ = 0;
   std::vector<Step> steps_;
   std::vector<Key> keys_;
   absl::flat_hash_map<std::string_view, size_t> places_;

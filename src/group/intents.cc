@@ -60,6 +60,15 @@ bool Intents::blocks(std::string_view key, Access access) const {
   return has_key(exclusive_, key) || (access == Access::kWrite && has_key(shared_, key));
 }
 
+bool Intents::blocks_despite(uint64_t intent, std::string_view key, Access access) const {
+  if (!blocks(key, access)) return false;
+  bool has_other = intent == 0;
+  visit_pins(key, successor_of(key), access, [&](const pb::Pin& pin, uint64_t /*arrival*/) {
+    has_other |= pin.intent() != intent;
+  });
+  return has_other;
+}
+
 bool Intents::blocks(std::string_view low, std::string_view high, Access access,
                      uint64_t last_arrival) const {
   const auto has_any = [&](const Map<pb::Pin>& pins) {
@@ -123,6 +132,16 @@ void Intents::remove(Map<Message>& map, Name name) {
   if (found == map.end()) return;
   bytes_ -= found->second.bytes;
   map.erase(found);
+}
+
+void Intents::replace_pin(uint64_t intent, pb::Pin pin) {
+  uint64_t arrival = 0;
+  visit_pins(pin.key(), successor_of(pin.key()), Access::kWrite,
+             [&](const pb::Pin& old, uint64_t its_arrival) {
+               if (old.intent() == intent) arrival = its_arrival;
+             });
+  remove_pin(pin.key(), intent);
+  insert(std::move(pin), arrival);
 }
 
 void Intents::remove_pin(std::string_view key, uint64_t intent) {

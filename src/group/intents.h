@@ -52,6 +52,8 @@ class Intents final : public tree::KeptRows {
   // Pins.
 
   bool blocks(std::string_view key, Access access) const;
+  // The same, not counting the pin of this intent.
+  bool blocks_despite(uint64_t intent, std::string_view key, Access access) const;
   // The same for any key in [low, high), counting only the pins that arrived by `last_arrival`.
   bool blocks(std::string_view low, std::string_view high, Access access,
               uint64_t last_arrival = UINT64_MAX) const;
@@ -68,6 +70,8 @@ class Intents final : public tree::KeptRows {
   const pb::Pin* find_pin(std::string_view key, uint64_t intent) const;
   // No pin may block the new one.
   void add(pb::Pin pin) { insert(std::move(pin), ++arrivals_); }
+  // The new pin takes over the arrival of the one that the intent has on its key.
+  void replace_pin(uint64_t intent, pb::Pin pin);
   void remove_pin(std::string_view key, uint64_t intent);
   // Moves the ends of the holds that the pins would write (hold_shift.h).
   void shift_holds(int64_t by_ms);

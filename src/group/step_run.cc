@@ -143,6 +143,7 @@ void StepRun::record_commit(std::string_view deciding_key, std::string_view step
     if (!writes[part] || (planted(Bug::kCommitOneIntent) && !commit.intents().empty())) continue;
     pb::CommitRecord::Intent& intent = *commit.add_intents();
     intent.set_name(decision_.parts(part).intent());
+    intent.set_behind_ms(decision_.parts(part).behind_ms());
     intent.set_keys(std::move(keys[part]));
   }
   if (commit.intents().empty()) return;
@@ -156,22 +157,31 @@ void StepRun::record_commit(std::string_view deciding_key, std::string_view step
 Verdict StepRun::prepare(const LoggedWrite& write, uint64_t now_ms) {
   clear(write.leaf_hint);
   part_result_.Clear();
+  pb::Prepare request;
+  parse_coordination(write, request);
+  replaced_intent_ = request.replaced_intent();
+  evaluation_.ignore_pins_of(replaced_intent_);
   for (walk::StepReader steps(write.value);
        const std::optional<walk::StepView> step = steps.next();) {
-    if (OwnedBranch* owned = branches_.find_served(step->key)) {
+    OwnedBranch* owned = branches_.find_served(step->key);
+    if (replaced_intent_ != 0 &&
+        (owned == nullptr || intents_.find_pin(step->key, replaced_intent_) == nullptr)) {
+      part_result_.set_must_give_way(true);
+      return Verdict::kFailed;
+    }
+    if (owned != nullptr) {
       evaluation_.add(steps.index(), *step, *owned);
     } else {
       part_result_.add_left_steps(steps.index());
     }
   }
   const uint64_t holds_from_ms = std::max(now_ms, write.ttl_from_ms);
+  const uint64_t as_of_ms = request.as_of_ms() != 0 ? std::min(request.as_of_ms(), now_ms) : now_ms;
   const Verdict verdict =
-      evaluation_.run(now_ms, holds_from_ms, level_, *part_result_.mutable_results());
+      evaluation_.run(as_of_ms, holds_from_ms, level_, *part_result_.mutable_results());
   erase_expired_rows();
   if (verdict != Verdict::kPassed) return verdict;
 
-  pb::Prepare request;
-  parse_coordination(write, request);
   part_result_.set_intent(request.intent());
   for (const Evaluation::Key& key : evaluation_.keys()) {
     pb::Pin& pin = new_pins_.emplace_back();
@@ -247,7 +257,13 @@ bool StepRun::commit_pin(const pb::Pin& pin, uint64_t holds_from_ms, OwnedBranch
 }
 
 bool StepRun::commit() {
-  for (pb::Pin& pin : new_pins_) intents_.add(std::move(pin));
+  for (pb::Pin& pin : new_pins_) {
+    if (replaced_intent_ != 0) {
+      intents_.replace_pin(replaced_intent_, std::move(pin));
+    } else {
+      intents_.add(std::move(pin));
+    }
+  }
   for (const ResolvedPin& pin : resolved_pins_)
     intents_.remove_pin(pin.name.first, pin.name.second);
   if (new_commit_) intents_.add(std::move(*new_commit_));

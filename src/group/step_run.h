@@ -47,7 +47,8 @@ class StepRun {
     edits_.add_range(owned, range, now_ms);
   }
 
-  // For a PREPARE: if the steps on keys that are served here pass, the run pins those keys.
+  // For a PREPARE: if the steps on keys that are served here pass, the run pins those keys. A
+  // second run must give way unless the intent that it replaces still pins all its keys here.
   Verdict prepare(const LoggedWrite& write, uint64_t now_ms);
   // For a RESOLVE: the run ends some intents on those of their keys that are served here.
   Verdict resolve(const LoggedWrite& write);
@@ -96,6 +97,8 @@ class StepRun {
   // For each step, the part of the decision that it is in, or kLocal. Later steps are local.
   std::vector<int> part_of_step_;
   std::vector<pb::Pin> new_pins_;
+  // Unless this is zero, each of those replaces a pin of this intent.
+  uint64_t replaced_intent_ = 0;
   std::optional<pb::CommitRecord> new_commit_;
   std::vector<ResolvedPin> resolved_pins_;
   uint64_t resolved_label_ = 0;

@@ -35,6 +35,15 @@ Message parsed(std::string_view bytes) {
   return message;
 }
 
+// The plan of a claim whose run has been found and pinned already.
+VisitPlan plan_of(const LoggedWrite& claim, const pb::Decision::Run& run) {
+  const std::optional<pb::Travel> travel = walk::parse_travel(claim.kind, claim.key, claim.value);
+  RT_CHECK(travel.has_value());
+  return {.result = parsed<pb::Visit>(run.visit()),
+          .inserts = run.inserts(),
+          .ttl_ms = travel->ttl_ms()};
+}
+
 // The keys that the write names. A load goes no further than its last row in the branch.
 KeyRanges keys_named(const LoggedWrite& write, const KeyRange& branch) {
   if (write.kind != pb::Write::LOAD) return write.keys_touched();
@@ -167,7 +176,9 @@ VisitPlan WriteApplier::plan_visit(const LoggedWrite& write, uint64_t now_ms) co
 }
 
 bool WriteApplier::visit(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result) {
-  VisitPlan plan = plan_visit(write, time_.now_ms());
+  const auto decision = parsed<pb::Decision>(write.coordination);
+  VisitPlan plan =
+      decision.has_run() ? plan_of(write, decision.run()) : plan_visit(write, time_.now_ms());
   step_run_.clear();
   // The steps must live until they have been staged.
   std::string steps;

@@ -20,9 +20,9 @@ int64_t farthest_ahead_ms(const Votes::Vote& vote) {
 
 }  // namespace
 
-Anchoring::Anchoring(std::span<const PeerId> voters, const HeardMembers& heard, uint64_t logged_ms,
+Anchoring::Anchoring(const raft::Membership& members, const HeardMembers& heard, uint64_t logged_ms,
                      const SteadyTime& own, pb::Timekeeping& timekeeping)
-    : voters_(voters),
+    : members_(members),
       heard_(heard),
       logged_ms_(static_cast<int64_t>(logged_ms) - own.ms),
       own_(own),
@@ -70,7 +70,11 @@ bool Anchoring::needs_anchor(const HeardMember& member, const Bounds& time,
 }
 
 bool Anchoring::is_voter(const pb::Timekeeping::Anchor& anchor) const {
-  return std::ranges::count(voters_, PeerId{anchor.member()}) != 0;
+  return members_.is_voter(PeerId{anchor.member()});
+}
+
+bool Anchoring::must_anchor_all() const {
+  return votes().counts_former_voters() || must_shed_an_anchor(members_, timekeeping_);
 }
 
 bool Anchoring::is_needed() const {
@@ -78,7 +82,7 @@ bool Anchoring::is_needed() const {
   const auto has_need = [&](const HeardMember& member) {
     return needs_anchor(member, time, kClockToleranceMs);
   };
-  return votes().counts_former_voters() || std::ranges::any_of(heard_, has_need);
+  return must_anchor_all() || std::ranges::any_of(heard_, has_need);
 }
 
 bool Anchoring::begin_anew(std::optional<int64_t> lead_ms, bool trusts_any_clock) {
@@ -87,27 +91,32 @@ bool Anchoring::begin_anew(std::optional<int64_t> lead_ms, bool trusts_any_clock
     return trusts_any_clock || member.clock.stamp.is_synchronised;
   };
   if (!lead_ms ||
-      std::cmp_less_equal(std::ranges::count_if(heard_, is_trusted), voters_.size() / 2)) {
+      std::cmp_less_equal(std::ranges::count_if(heard_, is_trusted), members_.voters.size() / 2)) {
     return false;
   }
   for (const HeardMember& member : heard_) {
     if (is_trusted(member)) set_anchor(member, member.clock.stamp.wall_lead_ms - *lead_ms);
   }
-  if (is_backed_by_most_voters()) return true;
-  timekeeping_.clear_anchors();
-  return false;
+  if (!is_backed_by_most_members()) {
+    timekeeping_.clear_anchors();
+    return false;
+  }
+  // Two votes that are ahead would decide the time as soon as the third fell silent.
+  if (votes().counts_demoted()) mend(/*is_patient=*/false, least_ms());
+  return true;
 }
 
-// If only three of four voters are anchored, two votes decide the time. Wall clocks must not do so
-// with fewer than a majority of all the voters, so the third has to agree.
-bool Anchoring::is_backed_by_most_voters() const {
+// If members are demoted or not anchored, two votes may decide the time. Wall clocks must not do so
+// with fewer than a majority of all the members, so a third has to agree.
+bool Anchoring::is_backed_by_most_members() const {
   const Votes cast = votes();
-  if (cast.majority() > voters_.size() / 2) return true;
+  const size_t half = (members_.voters.size() + members_.demoted.size()) / 2;
+  if (cast.majority() > half) return true;
   const int64_t decided_ms = cast.reached_by_most(&Votes::Vote::least_ahead_ms);
   const auto agrees = [&](const Votes::Vote& vote) {
     return farthest_ahead_ms(vote) >= decided_ms - kClockToleranceMs;
   };
-  return std::cmp_greater(std::ranges::count_if(cast.all(), agrees), voters_.size() / 2);
+  return std::cmp_greater(std::ranges::count_if(cast.all(), agrees), half);
 }
 
 void Anchoring::mend(bool is_patient, int64_t least_before_ms) {
@@ -115,7 +124,7 @@ void Anchoring::mend(bool is_patient, int64_t least_before_ms) {
   const int anchored = timekeeping_.anchors_size();
   const bool can_outvote = votes().all().size() > votes().majority();
   const int64_t most_ahead_ms = is_patient && !can_outvote ? kMostSpreadMs : kClockToleranceMs;
-  if (votes().counts_former_voters()) {
+  if (must_anchor_all()) {
     // All are anchored anew, so that no vote is ahead of one that has dated a hold.
     if (!std::ranges::all_of(heard_, is_bounded, &HeardMember::clock)) return;
     timekeeping_.clear_anchors();

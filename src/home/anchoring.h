@@ -3,8 +3,6 @@
 // All times here are relative to the home's steady clock, and so do not change as time passes.
 #pragma once
 
-#include <span>
-
 #include "home/votes.h"
 
 namespace roamtree::home {
@@ -13,7 +11,7 @@ class Anchoring {
  public:
   // `logged_ms` is the group's latest stamp, and `own` the home's steady clock. A member is
   // anchored only if a round trip has bounded its clock. This changes `timekeeping`.
-  Anchoring(std::span<const PeerId> voters, const HeardMembers& heard, uint64_t logged_ms,
+  Anchoring(const raft::Membership& members, const HeardMembers& heard, uint64_t logged_ms,
             const SteadyTime& own, pb::Timekeeping& timekeeping);
 
   // Whether `mend` has anything to do, if it has no patience.
@@ -43,14 +41,15 @@ class Anchoring {
     bool is_synchronised;
   };
 
-  Votes votes() const { return {voters_, heard_, &timekeeping_}; }
+  Votes votes() const { return {members_, heard_, &timekeeping_}; }
   Bounds bounds() const;
-  bool is_backed_by_most_voters() const;
+  bool must_anchor_all() const;
+  bool is_backed_by_most_members() const;
   Bounds vouched_for(const Votes& cast, const Bounds& time) const;
   bool needs_anchor(const HeardMember& member, const Bounds& time, int64_t most_ahead_ms) const;
   bool is_voter(const pb::Timekeeping::Anchor& anchor) const;
 
-  const std::span<const PeerId> voters_;
+  const raft::Membership& members_;
   const HeardMembers& heard_;
   const int64_t logged_ms_;
   const SteadyTime own_;

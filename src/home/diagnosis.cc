@@ -136,6 +136,12 @@ void advise(const Obstacle& obstacle, const replica::Replica& replica,
                  "members; the move then ends by itself.",
                  raw(target_of_move(group, *obstacle.range)));
     case pb::Outage::TIME_AHEAD:
+      // Only a refused load gives this a range.
+      if (obstacle.range) {
+        return say(
+            "the group's time is ahead of the servers' clocks, so loaded holds would end early",
+            "Correct any clock that is wrong, and run `roamtree reset-time`.");
+      }
       return say(
           "the group's logged time is {1} s ahead of the servers' clocks, so a request ID "
           "that is dated now seems too old",

@@ -28,7 +28,7 @@ Duration time_until(uint64_t expiry, uint64_t now_ms) {
 
 bool Expirer::prioritize_if_overdue(const tree::Node& leaf, uint64_t expiry, uint32_t age_ms) {
   const uint64_t overdue = overdue_ms();
-  if (expiry > overdue - std::min<uint64_t>(overdue, age_ms)) return false;
+  if (!tree::has_expired(expiry, overdue - std::min<uint64_t>(overdue, age_ms))) return false;
   RT_REACHED("expiry: a read waited for an overdue row to be erased");
   // The group's time has not reached the expiry, so an erasure would do nothing yet.
   if (!tree::has_expired(expiry, time_ms())) return true;
@@ -37,6 +37,64 @@ bool Expirer::prioritize_if_overdue(const tree::Node& leaf, uint64_t expiry, uin
     awaited_.push_back({std::string(leaf.low()), std::string(leaf.high())});
   }
   return true;
+}
+
+// While holds are being shifted, their ends do not tell.
+bool Expirer::may_have_ended_pin(uint64_t earliest) const {
+  return leadership_.group().intents().has_pins() && !leadership_.is_shifting_holds() &&
+         tree::has_expired(earliest, latest_ms());
+}
+
+uint64_t Expirer::first_unpinned_end(const tree::Node& leaf) const {
+  if (!may_have_ended_pin(leaf.summary().earliest_expiry)) return leaf.summary().earliest_expiry;
+  uint64_t first = tree::kNoExpiry;
+  for (size_t index = 0; index < leaf.count(); index++) {
+    const uint64_t earlier = tree::earlier_expiry(first, leaf.expiry_at(index));
+    if (earlier != first && !leadership_.group().intents().keeps(leaf.key_at(index)))
+      first = earlier;
+  }
+  return first;
+}
+
+uint64_t Expirer::first_awaited_end(const tree::Node& leaf, std::string_view low,
+                                    std::string_view high) const {
+  uint64_t first = first_unpinned_end(leaf);
+  if (first == leaf.summary().earliest_expiry) return first;
+  for (size_t index = leaf.lower_bound(low), end = leaf.count_below(high); index < end; index++) {
+    first = tree::earlier_expiry(first, leaf.expiry_at(index));
+  }
+  return first;
+}
+
+// `earliest` is the first end below the node, pinned or not.
+void Expirer::lower_to_unpinned_end(NodeId id, uint64_t earliest, uint64_t& first) const {
+  if (tree::earlier_expiry(first, earliest) == first) return;
+  const tree::Node* node = may_have_ended_pin(earliest) ? leadership_.nodes().get(id) : nullptr;
+  if (node == nullptr || node->is_leaf()) {
+    first = tree::earlier_expiry(first, node != nullptr ? first_unpinned_end(*node) : earliest);
+    return;
+  }
+  // The child with the first end usually spares the search of all the others.
+  for (const bool has_earliest : {true, false}) {
+    for (size_t index = 0; index < node->count() && first != earliest; index++) {
+      const uint64_t its_earliest = node->child_summary(index).earliest_expiry;
+      if ((its_earliest == earliest) != has_earliest) continue;
+      lower_to_unpinned_end(node->child_id(index), its_earliest, first);
+    }
+  }
+}
+
+// The rows of a sealed branch, which no sweep may touch, do not count either.
+uint64_t Expirer::first_erasable_end() const {
+  const uint64_t earliest = leadership_.group().earliest_expiry_ms();
+  if (earliest == tree::kNoExpiry || !may_have_ended_pin(earliest)) return earliest;
+  if (first_erasable_end_) return *first_erasable_end_;
+  uint64_t& first = first_erasable_end_.emplace(tree::kNoExpiry);
+  for (const auto& [low, owned] : leadership_.group().owned_branches().all()) {
+    if (owned.sealed_for) continue;
+    lower_to_unpinned_end(owned.branch.root, owned.branch.summary.earliest_expiry, first);
+  }
+  return first;
 }
 
 bool Expirer::is_about_to_end(const tree::Node* leaf, std::string_view key) {
@@ -52,7 +110,8 @@ bool Expirer::is_about_to_end(const tree::Node* leaf, std::string_view key) {
 }
 
 Instant Expirer::turn(Instant now) {
-  const uint64_t earliest = leadership_.group().earliest_expiry_ms();
+  first_erasable_end_.reset();
+  const uint64_t earliest = first_erasable_end();
   if (earliest == tree::kNoExpiry || is_in_log()) return kNever;
   const Instant due = std::max(
       {now + time_until(earliest, leadership_.present_ms()), rest_until_, next_sweep_at()});
@@ -71,8 +130,12 @@ Instant Expirer::turn(Instant now) {
 bool Expirer::has_come(uint64_t expiry) {
   if (!tree::has_expired(expiry, time_ms())) leadership_.reread_clocks();
   if (tree::has_expired(expiry, time_ms())) return true;
-  if (leadership_.confirmed_reads() >= clocks_asked_) clocks_asked_ = leadership_.ask_all_voters();
+  ask_for_clocks();
   return false;
+}
+
+void Expirer::ask_for_clocks() {
+  if (leadership_.confirmed_reads() >= clocks_asked_) clocks_asked_ = leadership_.ask_all_voters();
 }
 
 bool Expirer::admits_holds() const { return allowance_bytes_ > 0 || backlog_age() < kLongBacklog; }
@@ -82,9 +145,8 @@ void Expirer::note_holds(size_t bytes) {
   allowance_bytes_ -= static_cast<int64_t>(bytes);
 }
 
-// The rows of a sealed branch, which no sweep may touch, do not count.
 Duration Expirer::backlog_age() const {
-  const uint64_t earliest = leadership_.group().earliest_expiry_ms();
+  const uint64_t earliest = first_erasable_end();
   if (!tree::has_expired(earliest, time_ms())) return 0s;
   return std::chrono::milliseconds(std::min<uint64_t>(time_ms() - earliest, kLongBacklog / 1ms));
 }

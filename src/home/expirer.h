@@ -15,8 +15,12 @@
 // A backlog must not grow for ever, so the price counts for less as the oldest row grows overdue,
 // until the sweep has half the time however busy the members are. If the backlog is still long, new
 // holds may add only half of what the sweep passes over.
+//
+// A pinned row (group/intents.h) stays until its intent is resolved, which takes as long as another
+// group is down. So it is no part of a backlog, and delays only the reads that would return it.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "home/leadership.h"
@@ -43,9 +47,16 @@ class Expirer {
   // True if a read must wait because a row of the leaf is long overdue, as after an outage or in a
   // backlog. That leaf is then erased ahead of the others. A read is judged by when its call began,
   // `age_ms` ago, or it might wait for as long as further holds keep ending.
-  bool delays_read(const tree::Node& leaf, uint32_t age_ms) {
-    const uint64_t earliest = leaf.summary().earliest_expiry;
-    return earliest != tree::kNoExpiry && prioritize_if_overdue(leaf, earliest, age_ms);
+  // The read returns the rows in [low, high).
+  bool delays_read(const tree::Node& leaf, std::string_view low, std::string_view high,
+                   uint32_t age_ms) {
+    return leaf.summary().earliest_expiry != tree::kNoExpiry &&
+           prioritize_if_overdue(leaf, first_awaited_end(leaf, low, high), age_ms);
+  }
+  // The same for a copy of the leaf, whose holder reads no overdue row (mirror_service.h).
+  bool delays_fetch(const tree::Node& leaf, uint32_t age_ms) {
+    return leaf.summary().earliest_expiry != tree::kNoExpiry &&
+           prioritize_if_overdue(leaf, first_unpinned_end(leaf), age_ms);
   }
   // The same for a lookup, which waits for its own row only. A leaf that is emptied is merged with
   // its neighbour, so a wait for the whole leaf could become a wait for a long run of leaves.
@@ -69,6 +80,8 @@ class Expirer {
   uint64_t latest_ms() const {
     return std::max(leadership_.group().time().now_ms(), leadership_.clocks().latest_ms());
   }
+  // Asks the members for their clocks, unless they are yet to answer the last such question.
+  void ask_for_clocks();
   // False if a write that may add holds must wait for the sweep.
   bool admits_holds() const;
   void note_holds(size_t bytes);
@@ -76,6 +89,13 @@ class Expirer {
 
  private:
   bool prioritize_if_overdue(const tree::Node& leaf, uint64_t expiry, uint32_t age_ms);
+  bool may_have_ended_pin(uint64_t earliest) const;
+  // These two may count pinned rows that have not ended.
+  uint64_t first_unpinned_end(const tree::Node& leaf) const;
+  uint64_t first_awaited_end(const tree::Node& leaf, std::string_view low,
+                             std::string_view high) const;
+  void lower_to_unpinned_end(NodeId id, uint64_t earliest, uint64_t& first) const;
+  uint64_t first_erasable_end() const;
   bool is_in_log() const { return !leadership_.has_applied(logged_at_); }
   uint64_t time_ms() const { return leadership_.time_ms(); }
   bool has_come(uint64_t expiry);
@@ -93,6 +113,8 @@ class Expirer {
 
   // The leaves that reads are waiting for: no more than fit in one entry.
   std::vector<KeyRange> awaited_;
+  // What `first_erasable_end` has found since the last turn began, if it had to search.
+  mutable std::optional<uint64_t> first_erasable_end_;
   // The latest erasure. Only one is in the log at a time.
   replica::LogIndex logged_at_{};
   raft::ReadTicket clocks_asked_ = raft::ReadTicket::min();

@@ -34,6 +34,7 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
       least_relabelling_(settings.least_relabelling),
       leadership_(replica, group, clock_, transport_),
       expirer_(settings.expiry, leadership_, transport_, server.expiry_budget),
+      hold_ends_(leadership_, expirer_),
       mirror_service_(settings.feeds, leadership_, responder_, expirer_, transport_, server.random,
                       server.counters),
       provisional_(settings, leadership_, expirer_, transport_, server.counters,
@@ -50,24 +51,43 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
       mark_gate_(leadership_, server.move_channel),
       mark_coordinator_(leadership_, server.move_channel, transport_, server.random),
       uncleared_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
+      behind_ends_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
       unconfirmed_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
       waiting_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
       held_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
       writer_(leadership_, responder_, expirer_, spreader_, waiting_, outages_, clock_,
               server.recorder, server.counters, settings.max_logged_bytes),
-      atomic_writes_(leadership_, writer_, mark_gate_, responder_, waiting_, walker_, clock_,
-                     server.random),
+      atomic_writes_(leadership_, writer_, hold_ends_, mark_gate_, responder_, waiting_, walker_,
+                     clock_, server.random),
       maintenance_(settings, leadership_, server.directory, config_for(settings),
                    settings.tidy_interval),
       timekeeper_(settings, leadership_, clock_, transport_) {}
 
 void Home::take(pb::Continuation& continuation, const Arrival& arrival) {
   continuation.clear_pins_seen();
+  continuation.clear_began_by_ms();
+  if (hold_ends_.reads_wait_from() != kNever && !walk::changes_state(continuation)) {
+    if (const Instant now = clock_.now(); now >= hold_ends_.reads_wait_from()) {
+      behind_ends_.add(continuation, now);
+      return;
+    }
+  }
   if (answer_on_arrival(continuation, arrival)) return;
   if (walk::travels(continuation.write().kind())) {
     leadership_.refresh_clocks(clock_.now());
     writer_.note_arrival(continuation);
   }
+  confirm(continuation);
+}
+
+Instant Home::release_behind_ends() {
+  hold_ends_.forget_applied();
+  if (behind_ends_.size() == 0) return kNever;
+  return behind_ends_.run_confirmed(hold_ends_.reads_wait_from() - 1ns,
+                                    [this](pb::Continuation& read) { confirm(read); });
+}
+
+void Home::confirm(pb::Continuation& continuation) {
   if (!needs_confirmation(continuation)) return serve(continuation);
   unconfirmed_.add(continuation, leadership_.take_read_ticket());
 }
@@ -240,10 +260,11 @@ void Home::back_up(pb::Continuation& continuation, Instant now) {
   walker_.back_up(continuation);
 }
 
-void Home::reset_time() {
+void Home::reset_time(const pb::ResetTimeRequest& request) {
   const Instant now = clock_.now();
   leadership_.refresh_clocks(now);
   if (is_below_oldest_level() || !leadership_.is_followed(now)) return;
+  if (request.has_wall_ms() && !timekeeper_.are_wall_clocks_near(request.wall_ms())) return;
   if (wall_lead_ms() != 0) return timekeeper_.follow_wall_clocks(now);
   if (leadership_.group().may_be_filled_by_records_ahead()) {
     pb::Command purge;
@@ -280,6 +301,7 @@ Instant Home::turn() {
   if (leadership_.group().id() != kTopGroup) wake = std::min(wake, order_follower_.turn(now));
   wake = std::min(wake, mover_.turn(now));
   wake = std::min(wake, provisional_.turn(now));
+  wake = std::min(wake, release_behind_ends());
   wake = std::min(wake, serve_confirmed());
   wake = std::min(wake, release_cleared());
   wake = std::min(wake, release_held(now));
@@ -319,6 +341,7 @@ std::vector<pb::Continuation> Home::step_down() {
   std::vector<pb::Continuation> waiting = waiting_.take_all();
   std::ranges::move(held_.take_all(), std::back_inserter(waiting));
   std::ranges::move(uncleared_.take_all(), std::back_inserter(waiting));
+  std::ranges::move(behind_ends_.take_all(), std::back_inserter(waiting));
   std::ranges::move(unconfirmed_.take_all(), std::back_inserter(waiting));
   atomic_writes_.step_down(waiting);
   return waiting;

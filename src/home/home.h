@@ -82,8 +82,9 @@ class Home {
   // continuations that were waiting.
   std::vector<pb::Continuation> step_down();
 
-  // Relabels the group's time to its members' wall clocks, if they plainly differ from it.
-  void reset_time();
+  // Relabels the group's time to its members' wall clocks, if they plainly differ from it. Does
+  // nothing if any of them is far from the operator's.
+  void reset_time(const pb::ResetTimeRequest& request);
   // How far those are ahead of it, or behind if negative. Zero unless they plainly differ.
   int64_t wall_lead_ms() const { return leadership_.wall_lead_ms(least_relabelling_); }
   // About the time that a write would be judged by. The logged time of an idle group is earlier.
@@ -109,11 +110,13 @@ class Home {
   bool needs_confirmation(const pb::Continuation& continuation) const;
   // Returns false if the read, or the rest of it, must wait for a majority instead.
   bool answer_on_arrival(pb::Continuation& read, const Arrival& arrival);
+  void confirm(pb::Continuation& continuation);
   // Goes on with a continuation that has been confirmed, or needs no confirmation.
   void serve(pb::Continuation& continuation);
   // The same, once it is known on which side of any mark it belongs.
   void serve_cleared(pb::Continuation& continuation);
   Instant release_cleared();
+  Instant release_behind_ends();
   Instant serve_confirmed();
   void serve_timed(pb::Continuation& continuation);
   // Returns false if the continuation must wait.
@@ -134,6 +137,7 @@ class Home {
 
   Leadership leadership_;
   Expirer expirer_;
+  HoldEnds hold_ends_;
   MirrorService mirror_service_;
   ProvisionalAnswers provisional_;
   Reader reader_;
@@ -147,6 +151,8 @@ class Home {
   MarkCoordinator mark_coordinator_;
   // Writes that wait at the mark gate, in the order of their arrival.
   WaitQueue uncleared_;
+  // Reads that wait for a logged write whose hold has ended, in the order of their arrival.
+  WaitQueue behind_ends_;
   // Continuations that wait for a majority, in the order of their arrival.
   WaitQueue unconfirmed_;
   // Continuations that are retried at every turn.

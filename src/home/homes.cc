@@ -147,9 +147,9 @@ bool Homes::move_range(const KeyRange& range, GroupId target) {
   });
 }
 
-void Homes::reset_time() {
+void Homes::reset_time(const pb::ResetTimeRequest& request) {
   for (replica::Replica* replica : replicas_.replicas()) {
-    if (Home* home = update_home(*replica)) home->reset_time();
+    if (Home* home = update_home(*replica)) home->reset_time(request);
   }
 }
 

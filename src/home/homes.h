@@ -36,7 +36,7 @@ class Homes final : private walk::LocalHomes {
   Instant turn();
 
   bool move_range(const KeyRange& range, GroupId target);
-  void reset_time();
+  void reset_time(const pb::ResetTimeRequest& request);
   balance::Recorder& recorder() { return recorder_; }
   balance::LoadMeter& load_meter() { return load_meter_; }
   const Counters& counters() const { return counters_; }

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kRefreshInterval = 5ms;
 // No hold is dated by a vote that is further ahead. One that only drifts is anchored sooner.
 constexpr int64_t kMostDatingLeadMs = 2 * kClockToleranceMs;
+// No vote bears another out for longer than this after it was heard. It is over a heartbeat.
+constexpr Duration kLongestSupport = 100ms;
 
 uint64_t as_time_ms(int64_t ms) { return std::clamp<int64_t>(ms, 0, kLatestExpiryMs); }
 
@@ -19,6 +21,21 @@ uint64_t as_time_ms(int64_t ms) { return std::clamp<int64_t>(ms, 0, kLatestExpir
 int64_t time_of(const Votes::Vote& vote, Instant now, double rate = 1) {
   const Duration silence = now - vote.clock->heard_at;
   return vote.clock->stamp.ms + vote.offset_ms + static_cast<int64_t>(silence * rate / 1ms);
+}
+
+// The most by which a majority of the votes can be ahead of the home's steady clock. That clock may
+// have skipped since a vote was heard, and would then seem to be borne out by it. So no vote is
+// advanced by more than the youngest votes that make a majority.
+int64_t most_supported_ms(const Votes& votes, Instant now) {
+  const auto silence_ms = [&](const Votes::Vote& vote) {
+    return (now - vote.clock->heard_at) / 1ms;
+  };
+  const int64_t believed_ms = std::min<int64_t>(
+      -votes.reached_by_most([&](const Votes::Vote& vote) { return -silence_ms(vote); }),
+      kLongestSupport / 1ms);
+  return votes.reached_by_most([&](const Votes::Vote& vote) {
+    return vote.most_ahead_ms() - std::max<int64_t>(silence_ms(vote) - believed_ms, 0);
+  });
 }
 
 }  // namespace
@@ -96,7 +113,7 @@ std::optional<uint64_t> MemberClocks::date_for_holds(const Votes& votes, Instant
     if (!lead_ms || *lead_ms > logged_lead_ms + kClockToleranceMs) return std::nullopt;
     most_lag_ms = std::max<int64_t>(*lead_ms - logged_lead_ms, 0);
   }
-  const int64_t most_ms = votes.reached_by_most(&Votes::Vote::most_ahead_ms);
+  const int64_t most_ms = most_supported_ms(votes, now);
   uint64_t date_ms = 0;
   for (const Votes::Vote& vote : votes.all()) {
     if (vote.least_ahead_ms() <= most_ms + kMostDatingLeadMs) {

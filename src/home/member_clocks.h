@@ -72,7 +72,7 @@ class MemberClocks {
   // The voters that have been heard lately, and in this term.
   HeardMembers heard() const;
   Votes votes_of(const HeardMembers& heard) const {
-    return {replica_.members(), heard, timekeeping()};
+    return {replica_.latest_membership(), heard, timekeeping()};
   }
   // The anchors that this home goes by. Null until the group has logged some.
   const pb::Timekeeping* timekeeping() const {

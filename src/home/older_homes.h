@@ -23,7 +23,8 @@ void make_up_round_trips(const Votes& votes, pb::Timekeeping& timekeeping);
 int64_t most_lead_of_older_homes(size_t voters, const HeardMembers& heard, const Votes& votes);
 
 // The anchors with which a group that has had only older homes begins. A member that has rebooted
-// since it ran release 0.4.0 gets no vote by them, unless another has rebooted too.
+// since it ran release 0.4.0 gets no vote by them, unless another has rebooted too, and a third has
+// not. Its vote is then no later than that one's, since a reboot sets its clock by the wall clock.
 pb::Timekeeping first_anchors(std::span<const PeerId> voters, const HeardMembers& heard);
 
 // An entry that older replicas store without reading it. An older home could date a hold before a

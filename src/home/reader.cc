@@ -22,6 +22,24 @@ constexpr uint64_t kShortScanRows = 256;
 // A count is answered once it has read this many leaves, which takes about a millisecond.
 const Bound kLeavesPerCount{"leaves in a count", 4096, /*least=*/1};
 
+// The keys that a scan or a count passes over in this leaf, until its bound or its limit.
+KeyRange keys_read_in(const tree::Node& leaf, const pb::Continuation& read) {
+  const std::string& cursor = read.key();
+  const std::string_view bound = read.has_count() ? read.count().bound() : read.scan().bound();
+  const uint64_t limit = read.scan().limit();
+  KeyRange keys = read.before() ? KeyRange{std::string(std::max(leaf.low(), bound)), cursor}
+                                : KeyRange{cursor, std::string(lower_high(leaf.high(), bound))};
+  const size_t begin = leaf.lower_bound(keys.low);
+  const size_t end = leaf.count_below(keys.high);
+  if (limit == 0 || end < begin || end - begin < limit) return keys;
+  if (read.before()) {
+    keys.low = leaf.key_at(end - limit);
+  } else {
+    keys.high = successor_of(leaf.key_at(begin + limit - 1));
+  }
+  return keys;
+}
+
 }  // namespace
 
 bool Reader::look_up(pb::Continuation& continuation, const group::OwnedBranch& owned,
@@ -206,19 +224,19 @@ const tree::Node* Reader::next_leaf(pb::Continuation& continuation, const group:
 
 const tree::Node* Reader::if_readable(pb::Continuation& continuation, const tree::Node* node) {
   if (node == nullptr || !node->is_leaf()) return node;
-  if (const group::Intents& intents = leadership_.group().intents();
-      intents.has_pins() && (continuation.has_scan() || continuation.has_count())) {
-    const std::string_view cursor = continuation.key();
-    const std::string_view bound =
-        continuation.has_count() ? continuation.count().bound() : continuation.scan().bound();
-    const std::string_view low = continuation.before() ? std::max(node->low(), bound) : cursor;
-    const std::string_view high = continuation.before() ? cursor : lower_high(node->high(), bound);
-    if (awaits_intents(continuation, low, high, intents)) return nullptr;
+  const group::Intents& intents = leadership_.group().intents();
+  KeyRange keys;
+  if (intents.has_pins() && !continuation.has_fetch()) {
+    keys = keys_read_in(*node, continuation);
+    if (awaits_intents(continuation, keys.low, keys.high, intents)) return nullptr;
   }
   const uint32_t age_ms = continuation.age_ms();
-  const bool must_wait = provisional_.has_begun()
-                             ? !provisional_.may_rest_on(node->summary().earliest_expiry, age_ms)
-                             : expirer_.delays_read(*node, age_ms);
+  if (provisional_.has_begun()) {
+    return provisional_.may_rest_on(node->summary().earliest_expiry, age_ms) ? node : nullptr;
+  }
+  const bool must_wait = continuation.has_fetch()
+                             ? expirer_.delays_fetch(*node, age_ms)
+                             : expirer_.delays_read(*node, keys.low, keys.high, age_ms);
   return must_wait ? nullptr : node;
 }
 

@@ -71,7 +71,7 @@ KeyRanges StreamService::pack_rows(const KeyRange& range, const tree::Branch& br
   size_t leaves = 0;
   for (const tree::Node* leaf = tree::descend(nodes, branch, {range.low}); leaf != nullptr;
        leaf = nodes.get(leaf->right())) {
-    if (expirer_.delays_read(*leaf, age_ms)) break;
+    if (expirer_.delays_read(*leaf, reached, high, age_ms)) break;
     writer.add_leaf(*leaf, reached, high, tree::Direction::kForwards);
     reached = lower_high(leaf->high(), high);
     if (reached == high || packed.size() + ++leaves * kFramingBytes >= window_bytes_) {

@@ -22,6 +22,8 @@ constexpr uint64_t kTimeIntervalMs = 1000;
 constexpr Duration kPatience = 2s;
 // Each new hold gains any rise of the wall clocks' lead, but waits while that is being logged.
 constexpr Duration kSmallRiseInterval = 500ms;
+// What `reset-time` allows, and a margin for the delays of its request and of the clocks.
+constexpr int64_t kMostFromOperatorMs = 12'000;
 
 // The logged lead stays true of the holds that were dated under it. So it is dropped only when the
 // clocks can no longer bear it out, and it is in the way of a new hold.
@@ -85,25 +87,33 @@ void Timekeeper::follow_wall_clocks(Instant now) {
   }
 }
 
+bool Timekeeper::are_wall_clocks_near(uint64_t operators_ms) const {
+  const auto wanted_ms = static_cast<int64_t>(std::min<uint64_t>(operators_ms, net::kFarthestMs));
+  return std::ranges::all_of(leadership_.clocks().heard(), [&](const HeardMember& member) {
+    const SteadyTime& stamp = member.clock.stamp;
+    return std::abs(stamp.ms + stamp.wall_lead_ms - wanted_ms) <= kMostFromOperatorMs;
+  });
+}
+
 void Timekeeper::look_at_clocks(Instant now, bool follows_at_once) {
   look_at_ = now + kLookInterval;
   const group::Group& group = leadership_.group();
   if (group.level() < kOldestFeatureLevel) return;
   const bool is_upgrading = group.level() < kAnchoredTime;
-  const std::vector<PeerId>& voters = leadership_.replica().members();
+  const raft::Membership& members = leadership_.replica().latest_membership();
   const pb::Timekeeping* logged = leadership_.clocks().timekeeping();
   pb::Timekeeping wanted = logged != nullptr ? *logged : pb::Timekeeping();
   HeardMembers heard = leadership_.clocks().heard();
   if (logged == nullptr && group.time().now_ms() != 0) {
     recall_older_clocks(heard);
-    wanted = first_anchors(voters, heard);
+    wanted = first_anchors(members.voters, heard);
   }
   mend_anchors(heard, wanted, now);
   if (logged == nullptr && round_) return;
-  if (!group.time().binds_every_home()) make_up_round_trips({voters, heard, &wanted}, wanted);
+  if (!group.time().binds_every_home()) make_up_round_trips({members, heard, &wanted}, wanted);
   const bool is_date_wanted = leadership_.is_date_wanted();
   if (!round_) leadership_.forget_wanted_date();
-  const Votes votes(voters, heard, &wanted);
+  const Votes votes(members, heard, &wanted);
   if (!votes.has_majority()) return;
   // Until the round has ended, the logged lead may be needed to vouch for a vote.
   if (const std::optional<int64_t> lead_ms = votes.synchronised_lead_ms(); !lead_ms || !round_) {
@@ -188,12 +198,12 @@ bool Timekeeper::keep_only_answers(const Round& round, HeardMembers& heard, Inst
 
 void Timekeeper::mend_anchors(HeardMembers& heard, pb::Timekeeping& wanted, Instant now) {
   const group::GroupTime& time = leadership_.group().time();
-  const std::vector<PeerId>& voters = leadership_.replica().members();
+  const raft::Membership& members = leadership_.replica().latest_membership();
   const SteadyTime own = clock_.steady();
-  const bool has_votes = Votes(voters, heard, &wanted).has_majority();
+  const bool has_votes = Votes(members, heard, &wanted).has_majority();
   const bool is_new = time.now_ms() == 0 && !has_votes;
   const uint64_t first_ms = is_new ? first_time_ms(own) : 0;
-  Anchoring anchoring(voters, heard, time.now_ms() + first_ms, own, wanted);
+  Anchoring anchoring(members, heard, time.now_ms() + first_ms, own, wanted);
   if (!anchoring.is_needed()) {
     needy_since_ = kNever;
     return round_.reset();
@@ -206,7 +216,7 @@ void Timekeeper::mend_anchors(HeardMembers& heard, pb::Timekeeping& wanted, Inst
     return;
   }
   round_.reset();
-  if (heard.size() <= voters.size() / 2) return;
+  if (heard.size() <= members.voters.size() / 2) return;
 
   // Anchors that need no round trip are mended in the next round, if they must be.
   if (is_new) {

@@ -23,6 +23,8 @@ class Timekeeper {
   void turn(Instant now);
   // For the operator: relabels the time at once, if most wall clocks are ahead of it or behind.
   void follow_wall_clocks(Instant now);
+  // Whether every wall clock that it would go by is within some seconds of the operator's.
+  bool are_wall_clocks_near(uint64_t operators_ms) const;
 
  private:
   // The home asks all members for their clocks, before it anchors any.

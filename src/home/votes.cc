@@ -21,10 +21,21 @@ std::optional<int64_t> offset_of(PeerId member, const SteadyTime& steady,
   return anchor->offset_ms();
 }
 
+bool must_shed_an_anchor(const raft::Membership& members, const pb::Timekeeping& timekeeping) {
+  const auto has_left = [&](const pb::Timekeeping::Anchor& anchor) {
+    const PeerId member{anchor.member()};
+    return !members.is_voter(member) && !members.is_demoted(member) && member != members.joining;
+  };
+  return members.voters.size() == 4 && timekeeping.anchors_size() > 4 &&
+         std::ranges::any_of(timekeeping.anchors(), has_left);
+}
+
 // A new voter counts only once it is anchored, or a repair beside a dead member would pass for an
 // outage. Half of all the voters are still needed, so that every quorum has one of them.
-Votes::Votes(std::span<const PeerId> voters, const HeardMembers& heard,
-             const pb::Timekeeping* timekeeping) {
+Votes::Votes(const raft::Membership& members, const HeardMembers& heard,
+             const pb::Timekeeping* timekeeping)
+    : half_of_members_((members.voters.size() + members.demoted.size() + 1) / 2) {
+  const std::vector<PeerId>& voters = members.voters;
   const size_t anchored = std::ranges::count_if(voters, [&](PeerId voter) {
     return timekeeping == nullptr || find_anchor(voter, *timekeeping) != nullptr;
   });
@@ -33,6 +44,7 @@ Votes::Votes(std::span<const PeerId> voters, const HeardMembers& heard,
   const size_t of_all_anchors = timekeeping == nullptr ? 0 : (timekeeping->anchors_size() + 1) / 2;
   counts_former_voters_ = of_all_anchors > majority_ && voters.size() > 1;
   if (counts_former_voters_) majority_ = of_all_anchors;
+  counts_demoted_ = half_of_members_ > majority_;
   // The survivor of a rescue may be ahead of the two votes that dated a hold.
   if (voters.size() == 1 && timekeeping != nullptr && timekeeping->anchors_size() > 1) return;
   for (const auto& [id, clock] : heard) {
@@ -40,6 +52,8 @@ Votes::Votes(std::span<const PeerId> voters, const HeardMembers& heard,
       votes_.push_back({id, &clock, *offset_ms});
     }
   }
+  // Two of five never outvote a third, though the other two have been demoted.
+  majority_ = std::max(majority_, std::min(half_of_members_, votes_.size()));
 }
 
 int64_t Votes::reached_by_most(absl::FunctionRef<int64_t(const Vote&)> value_of) const {
@@ -60,12 +74,12 @@ std::optional<int64_t> Votes::synchronised_lead_ms() const {
     return !vote.clock->stamp.is_synchronised && !planted(Bug::kTrustUnsynchronisedClocks);
   };
   kept.erase(std::ranges::remove_if(kept, is_left_out).begin(), kept.end());
-  if (!synchronised.has_majority()) return std::nullopt;
+  if (!synchronised.has_most_walls()) return std::nullopt;
   return synchronised.wall_lead_ms();
 }
 
 int64_t Votes::plain_wall_lead_ms(Duration least) const {
-  if (!has_majority()) return 0;
+  if (!has_most_walls()) return 0;
   const int64_t ahead_ms = reached_by_most(&Vote::wall_lead_ms);
   if (ahead_ms > least / 1ms) return ahead_ms;
   return -wall_lead_ms() > least / 1ms ? wall_lead_ms() : 0;

@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "net/peer_clock.h"
 #include "proto/group.pb.h"
+#include "raft/membership.h"
 
 namespace roamtree::home {
 
@@ -23,6 +24,10 @@ const pb::Timekeeping::Anchor* find_anchor(PeerId member, const pb::Timekeeping&
 // null for a group that has logged none, in which only the clocks of release 0.4.0 have votes.
 std::optional<int64_t> offset_of(PeerId member, const SteadyTime& steady,
                                  const pb::Timekeeping* timekeeping);
+
+// Whether a group that is going from five voters to three must first be anchored anew. With five
+// anchors it would need the votes of all three, and one of them may be dead.
+bool must_shed_an_anchor(const raft::Membership& members, const pb::Timekeeping& timekeeping);
 
 // A member that the home has heard lately, or the home itself.
 struct HeardMember {
@@ -46,7 +51,7 @@ class Votes {
   };
 
   // `heard` must outlive this.
-  Votes(std::span<const PeerId> voters, const HeardMembers& heard,
+  Votes(const raft::Membership& members, const HeardMembers& heard,
         const pb::Timekeeping* timekeeping);
 
   std::span<const Vote> all() const { return votes_; }
@@ -54,6 +59,8 @@ class Votes {
   bool has_majority() const { return votes_.size() >= majority_; }
   // Whether the majority is larger than the voters alone would need, until they are anchored anew.
   bool counts_former_voters() const { return counts_former_voters_; }
+  // Whether most of the voters are not most of the members, since others have been demoted.
+  bool counts_demoted() const { return counts_demoted_; }
   // The highest value that a majority reaches. There must be a majority of votes.
   int64_t reached_by_most(absl::FunctionRef<int64_t(const Vote&)> value_of) const;
 
@@ -67,9 +74,15 @@ class Votes {
   int64_t plain_wall_lead_ms(Duration least) const;
 
  private:
+  // Wall clocks need not be heeded, so fewer than most members' never are.
+  bool has_most_walls() const { return has_majority() && votes_.size() >= half_of_members_; }
+
   absl::InlinedVector<Vote, 4> votes_;
+  // Of the voters and the demoted, rounded up.
+  size_t half_of_members_;
   size_t majority_;
   bool counts_former_voters_;
+  bool counts_demoted_;
 };
 
 }  // namespace roamtree::home

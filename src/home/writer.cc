@@ -5,6 +5,7 @@
 #include "base/probes.h"
 #include "base/uuid.h"
 #include "home/atomic/part_holds.h"
+#include "tree/rows.h"
 #include "walk/operation.h"
 #include "walk/steps.h"
 #include "walk/travel.h"
@@ -15,6 +16,8 @@ namespace {
 // While the members' clocks leave the time in doubt, a hold counts from the later time. It is
 // refused if it might then last more than this much too long.
 constexpr uint64_t kMostHoldExcessMs = 60'000;
+// A group's time is not relabelled for less.
+constexpr Duration kMostLoadError = 1s;
 // A long key may have a leaf to itself. It is then stored in two fences and a parent as well.
 constexpr size_t kCopiesOfAKey = 4;
 
@@ -39,6 +42,23 @@ pb::Write known_fields_of(const pb::Write& write) {
 // A load's rows may have expiry times.
 bool may_hold(const pb::Continuation& continuation) {
   return continuation.write().ttl_ms() != 0 || walk::is_load(continuation);
+}
+
+// Whether most wall clocks are behind the group's time, and that cannot be a brief jump of theirs.
+bool is_known_to_be_ahead(const Leadership& leadership) {
+  const pb::Timekeeping* logged = leadership.clocks().timekeeping();
+  return logged != nullptr && leadership.wall_lead_ms(kMostLoadError) < 0 &&
+         (logged->walls() == pb::Timekeeping::STAYED_BEHIND ||
+          logged->synchronised_lead_ms() < -kMostLoadError / 1ms);
+}
+
+// A loaded hold ends at a Unix time, which such a group would reach too soon.
+bool would_end_holds_early(const pb::Continuation& load, const Leadership& leadership) {
+  if (!walk::is_load(load) || !is_known_to_be_ahead(leadership)) return false;
+  for (tree::RowReader rows(load.write().value()); const auto row = rows.next();) {
+    if (row->expiry != tree::kNoExpiry) return true;
+  }
+  return false;
 }
 
 // The value of a write to several keys holds its rows or steps, and any part of those may be keys.
@@ -116,16 +136,6 @@ bool Writer::may_meet_hold(std::string_view key) const {
   return row && row->expiry != tree::kNoExpiry;
 }
 
-bool Writer::is_a_step_about_to_end(const pb::Continuation& write) {
-  const group::Group& group = leadership_.group();
-  if (!tree::has_expired(group.earliest_expiry_ms(), expirer_.latest_ms())) return false;
-  return walk::any_key_of(write, [&](std::string_view key) {
-    const group::OwnedBranch* owned = group.owned_branches().find_served(key);
-    return owned != nullptr &&
-           expirer_.is_about_to_end(tree::descend(leadership_.nodes(), owned->branch, {key}), key);
-  });
-}
-
 bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now,
                    std::string_view coordination) {
   if (!may_log(continuation, owned)) return false;
@@ -138,15 +148,17 @@ bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& own
     responder_.reject(continuation, pb::Reply::UNAVAILABLE);
     return true;
   }
+  if (would_end_holds_early(continuation, leadership_)) {
+    outages_.note_refusal(leadership_.replica(), continuation, pb::Outage::TIME_AHEAD, now);
+    responder_.reject(continuation, pb::Reply::UNAVAILABLE);
+    return true;
+  }
 
   // A node that is missing now loads while the entry is being replicated.
   const Position at = walk::position_of(continuation);
   const tree::Node* leaf = tree::descend(leadership_.nodes(), owned.branch, at);
-  // A resolution does not depend on the time, and the pinned row cannot be erased until it is made.
-  const bool has_steps = !walk::steps_of(continuation).empty();
-  if (has_steps ? continuation.write().kind() != pb::Write::RESOLVE &&
-                      is_a_step_about_to_end(continuation)
-                : expirer_.is_about_to_end(leaf, continuation.key())) {
+  // home/atomic/hold_ends.h sees to the holds of steps.
+  if (walk::steps_of(continuation).empty() && expirer_.is_about_to_end(leaf, continuation.key())) {
     RT_REACHED("expiry: a write waited for the group's time to reach its row's");
     return false;
   }

@@ -96,6 +96,7 @@ class Writer {
   // Call this when a write that travels (walk/travel.h) arrives. It may meet any hold, so it will
   // wait until the group's time has reached the start of its call, if some hold ends by then.
   void note_arrival(pb::Continuation& travel) const;
+  bool awaits_ended_holds(const pb::Continuation& travel) const;
   // Whether the write takes a hold, or may meet one, so that its outcome depends on the time.
   bool depends_on_time(const pb::Continuation& write) const;
   // Whether the group has any hold, or may have one once its log has been applied.
@@ -117,10 +118,8 @@ class Writer {
 
  private:
   bool may_meet_hold(std::string_view key) const;
-  bool is_a_step_about_to_end(const pb::Continuation& write);
   bool may_log(const pb::Continuation& continuation, const group::OwnedBranch& owned);
   bool is_dated_after_a_stale_time(const pb::Continuation& continuation) const;
-  bool awaits_ended_holds(const pb::Continuation& travel) const;
   bool may_conflict(const pb::Continuation& continuation) const;
   // `leaf` covers the key, and is null if it is not in memory.
   bool log(pb::Continuation& continuation, const tree::Node* leaf, uint64_t ttl_from_ms,

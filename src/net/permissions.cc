@@ -34,6 +34,7 @@ constexpr Permission kPermissions[] = {
     {kOperator, "ControlMessage", "salvage_request ownership_query rescue_notice"},
     {kServer, "ControlMessage", "salvage_answer route_answer"},
     {kOperator, "ControlMessage", "reset_time"},
+    {kOperator, "ResetTimeRequest", "wall_ms"},
     {kServer, "ControlMessage",
      "hello directory_answer roll_call roll_answer report planner_advice"},
     {kServer, "ControlMessage", "not_planner verdict server_status audit_answer"},

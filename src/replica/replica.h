@@ -108,6 +108,7 @@ class Replica {
   PeerId leader() const { return raft_.leader(); }
   // The voters of the latest membership, committed or not.
   const std::vector<PeerId>& members() const { return raft_.membership().voters; }
+  const raft::Membership& latest_membership() const { return raft_.membership(); }
   // During StateMachine::apply, the entry before the one being applied.
   LogIndex applied_index() const { return applied_; }
   // Whether it has recovered since it was opened, and has applied all that its log held by then.

@@ -101,8 +101,8 @@ void Server::receive(LinkId from, std::string_view bytes) {
   if (!packet->control().empty()) receive_control(from, *packet);
   // The other messages are taken only from a sender that names this server's cluster.
   if (packet->cluster() == 0 || packet->cluster() != transport_.cluster()) return;
-  if (std::ranges::any_of(packet->control(), &pb::ControlMessage::has_reset_time)) reset_time();
   for (const pb::ControlMessage& message : packet->control()) {
+    if (message.has_reset_time()) reset_time(message.reset_time());
     if (message.has_salvage_request()) salvage_.receive(sender, message.salvage_request());
     homes_.receive(sender, message);
   }

@@ -68,7 +68,7 @@ class Server final : public Process {
   // to `target`, and returns true. Homes decide such moves by themselves; tests force them.
   bool move_range(const KeyRange& range, GroupId target);
   // This server's part in `roamtree reset-time`.
-  void reset_time() { homes_.reset_time(); }
+  void reset_time(const pb::ResetTimeRequest& request = {}) { homes_.reset_time(request); }
   replica::Host& replicas() { return replicas_; }
   std::vector<std::pair<std::string, double>> counters();
   // Figures of the moment, which may fall as well as rise.

@@ -34,6 +34,68 @@ class AtomicHolds : public AtomicStory {
     answers.release();
     return end(hers);
   }
+
+  // What Bob reads of the counter once he has bought the neighbour of Alice's seat. Her steps are
+  // logged before both holds end, behind a write to the counter, and are committed only afterwards.
+  std::optional<std::string> counter_after_the_end(const std::string& seat, const Steps& steps) {
+    EXPECT_TRUE(run({S::put("a sold", "0"), S::put("m", "v")}).ok());
+    for (int read = 0; read < 20; read++) get(read % 2 == 0 ? "a sold" : "m");
+    const Instant ends_at = cluster.now() + 1s;
+    EXPECT_TRUE(run({S::insert(seat, "alice", 1s), S::insert("m next", "alice", 1s)}).ok());
+    cluster.wait(ends_at - 40ms - cluster.now());
+    Trap& entries = cluster.intercept([group = cluster.owner_of("a")](const Message& message) {
+      const pb::ReplicaMessage& sent = message.replication();
+      return GroupId{sent.group()} == group && !sent.raft().append().entries().packed().empty();
+    });
+    begin(alice, {S::add("a sold", 1)});
+    const Pending& hers = begin(alice, steps);
+    cluster.wait(60ms);
+    EXPECT_TRUE(end(begin(bob, {S::insert("m next", "bob")})).ok());
+    const Pending& read = begin_get(bob, "a sold");
+    cluster.wait(20ms);
+    EXPECT_FALSE(hers.has_value());
+    entries.release();
+    EXPECT_TRUE(end(hers).ok());
+    return end(read).value;
+  }
+
+  // Pairs of holds under two prefixes. From now on one pair ends every 5 ms, for 2 s.
+  Steps reads_of_holds_that_end_in_turn(const std::string& one, const std::string& other) {
+    Steps holds;
+    Steps reads;
+    for (int pair = 0; pair < 400; pair++) {
+      for (const std::string& prefix : {one, other}) {
+        holds.push_back(S::put(prefix + std::to_string(1000 + pair), "alice", 1s + pair * 5ms));
+        reads.push_back(S::get(holds.back().key));
+      }
+    }
+    EXPECT_TRUE(run(holds).ok());
+    cluster.world().fabric.conditions().least_delay = 5ms;
+    cluster.world().fabric.conditions().most_delay = 12ms;
+    cluster.wait(1100ms);
+    return reads;
+  }
+
+  // Gives the keys under "x" to a group whose time is 0.8 s behind that of the keys under "a".
+  void let_a_group_fall_behind() {
+    const pb::Directory::Group deciding = cluster.listing_of(cluster.owner_of("a"));
+    std::vector<Host*> paused;
+    for (const GroupId group : cluster.data_groups()) {
+      paused.clear();
+      for (const uint64_t id : cluster.listing_of(group).members()) {
+        if (!names(deciding, PeerId{id})) paused.push_back(&cluster.server(PeerId{id}).host());
+      }
+      if (paused.size() < 2) continue;
+      ASSERT_TRUE(cluster.owner_of("x") == group || cluster.move({"x", "y"}, group).empty());
+      break;
+    }
+    ASSERT_GE(paused.size(), 2);
+    for (Host* host : paused) host->freeze();
+    // Too little for the time to be relabelled.
+    cluster.wait(800ms);
+    for (Host* host : paused) host->resume();
+    cluster.wait(10s);
+  }
 };
 
 TEST_F(AtomicHolds, OneThatEndsBeforeTheDecisionIsNotMadePermanent) {
@@ -46,6 +108,83 @@ TEST_F(AtomicHolds, NorIsItReadBesideALaterWrite) {
   const Result hers = decided_after_the_end({S::get("a sold"), S::get("m seat")});
   ASSERT_EQ(hers.rows.size(), 1);
   EXPECT_EQ(hers.rows[0].key, "a sold");
+}
+
+TEST_F(AtomicHolds, AReadAfterTheEndWaitsForTheDecisionThatRestsOnIt) {
+  EXPECT_EQ(counter_after_the_end("m seat", {S::add("a sold", 1), S::touch("m seat", {})}), "2");
+}
+
+TEST_F(AtomicHolds, AndForTheWritesAheadOfThat) {
+  EXPECT_EQ(counter_after_the_end("m seat", {S::expect("a sold", "1"), S::touch("m seat", {})}),
+            "1");
+}
+
+TEST_F(AtomicHolds, AndForAWriteWithinOneGroup) {
+  EXPECT_EQ(counter_after_the_end("a seat", {S::add("a sold", 1), S::touch("a seat", {})}), "2");
+}
+
+class HoldsThatEndInTurn : public AtomicHolds,
+                           public testing::WithParamInterface<std::pair<std::string, std::string>> {
+};
+INSTANTIATE_TEST_SUITE_P(, HoldsThatEndInTurn,
+                         testing::Values(std::pair("m", "n"), std::pair("m", "t"),
+                                         std::pair("b", "t"), std::pair("b", "c")));
+
+TEST_P(HoldsThatEndInTurn, AreAllReadAsOfOneInstant) {
+  const auto& [one, other] = GetParam();
+  Steps steps = reads_of_holds_that_end_in_turn(one, other);
+  steps.insert(steps.begin(), S::put("a event", "called off"));
+  const Result result = run(steps);
+  ASSERT_TRUE(result.ok()) << result.message;
+  ASSERT_GT(result.rows.size(), 500);
+  EXPECT_LT(result.rows.size(), 760);
+  EXPECT_EQ(result.rows.size() % 2, 0);
+  EXPECT_EQ(get(steps[steps.size() - result.rows.size() - 1].key), std::nullopt);
+  EXPECT_EQ(get("a event"), "called off");
+}
+
+TEST_P(HoldsThatEndInTurn, HoldUpNoClaim) {
+  const auto& [one, other] = GetParam();
+  const ClaimOptions options{.ttl = 3s, .with = reads_of_holds_that_end_in_turn(one, other)};
+  const Instant began = cluster.now();
+  const Result result = end(
+      begin(alice, &client::Engine::claim, std::vector<Span>{{"a", 0, 9, 1}}, 2, "alice", options));
+  ASSERT_TRUE(result.ok()) << result.message;
+  EXPECT_LT(cluster.now() - began, 1s);
+  EXPECT_EQ(get("a1"), "alice");
+  EXPECT_EQ(get("a2"), std::nullopt);
+  cluster.wait(3200ms);
+  EXPECT_EQ(get("a1"), std::nullopt);
+}
+
+TEST_F(AtomicHolds, APinnedOneThatEndsHoldsUpNoOtherKey) {
+  ASSERT_TRUE(run({S::put("m1", "sold"), S::put("m2", "alice", 1s), S::put("m3", "sold")}).ok());
+  Trap& resolutions = cluster.intercept(is_resolving);
+  ASSERT_TRUE(run({S::put("a order", "alice"), S::expect("m2", "alice")}).ok());
+  cluster.wait(12s);
+  const ReadOptions briefly{.timeout = 1s};
+  for (const Policy policy : {Policy::kShip, Policy::kFetch}) {
+    SimulatedClient& reader = cluster.add_client(policy);
+    const auto count = [&](const std::string& from) {
+      return end(begin(reader, &client::Engine::count, from, "n", briefly));
+    };
+    EXPECT_EQ(end(begin(reader, &client::Engine::get, "m3", briefly)).value, "sold");
+    EXPECT_TRUE(count("m3").ok());
+    EXPECT_EQ(count("m2").outcome, Outcome::kRefused);
+    for (const bool reverse : {false, true}) {
+      for (const uint32_t limit : {1, 2}) {
+        const ScanOptions options{
+            .from = "m", .to = "n", .limit = limit, .reverse = reverse, .timeout = 1s};
+        EXPECT_EQ(end(begin(reader, &client::Engine::scan, options)).ok(), limit == 1);
+      }
+    }
+  }
+  const Instant began = cluster.now();
+  for (int count = 0; count < 20; count++) {
+    EXPECT_TRUE(run({S::put("m4", std::string(kMaxValueBytes, 'v'), 1min)}).ok());
+  }
+  EXPECT_LT(cluster.now() - began, 1s);
+  resolutions.release();
 }
 
 TEST_F(AtomicHolds, ThatEndInTurnDoNotHoldUpAWriteThatOnlyErasesThem) {
@@ -63,30 +202,36 @@ TEST_F(AtomicHolds, ThatEndInTurnDoNotHoldUpAWriteThatOnlyErasesThem) {
 }
 
 TEST_F(AtomicHolds, TheirTimeLeftIsRightThoughTheGroupsTimesDiffer) {
-  const pb::Directory::Group deciding = cluster.listing_of(cluster.owner_of("a"));
-  std::vector<Host*> paused;
-  for (const GroupId group : cluster.data_groups()) {
-    paused.clear();
-    for (const uint64_t id : cluster.listing_of(group).members()) {
-      if (!names(deciding, PeerId{id})) paused.push_back(&cluster.server(PeerId{id}).host());
-    }
-    if (paused.size() < 2) continue;
-    ASSERT_TRUE(cluster.owner_of("x") == group || cluster.move({"x", "y"}, group).empty());
-    break;
-  }
-  ASSERT_GE(paused.size(), 2);
-  for (Host* host : paused) host->freeze();
-  // Too little for the time to be relabelled.
-  cluster.wait(800ms);
-  for (Host* host : paused) host->resume();
-  cluster.wait(10s);
-
+  ASSERT_NO_FATAL_FAILURE(let_a_group_fall_behind());
   for (const auto& [order, seat] : {std::pair("a order", "x seat"), {"x order", "a seat"}}) {
     const Instant ends_at = cluster.now() + 1min;
     ASSERT_TRUE(run({S::insert(seat, "alice", 1min)}).ok());
     const Result lost = run({S::insert(order, "bob"), S::insert(seat, "bob")});
     ASSERT_EQ(lost.failed_step, 2);
     EXPECT_NEAR(lost.ttl.value() / 1.0s, (ends_at - cluster.now()) / 1.0s, 0.3) << seat;
+  }
+}
+
+TEST_F(AtomicHolds, SoIsThatOfOneWhichAnEarlierStepHasMade) {
+  ASSERT_NO_FATAL_FAILURE(let_a_group_fall_behind());
+  for (const auto& [order, seat] : {std::pair("a order", "x seat"), {"x order", "a seat"}}) {
+    const Result lost =
+        run({S::put(order, "bob"), S::put(seat, "bob", 20s), S::insert(seat, "bob")});
+    ASSERT_EQ(lost.failed_step, 3);
+    EXPECT_NEAR(lost.ttl.value() / 1.0s, 20, 0.3) << seat;
+  }
+}
+
+TEST_F(AtomicHolds, NewOnesEndOnTimeThoughTheGroupsTimesDiffer) {
+  ASSERT_NO_FATAL_FAILURE(let_a_group_fall_behind());
+  for (const auto& [first, second] : {std::pair("a seat", "x seat"), {"x seat", "a seat"}}) {
+    const Instant began = cluster.now();
+    ASSERT_TRUE(run({S::put(first, "alice", 2s), S::put(second, "alice", 2s)}).ok());
+    const Instant answered = cluster.now();
+    cluster.wait(began + 1950ms - cluster.now());
+    for (const char* seat : {first, second}) EXPECT_EQ(get(seat), "alice") << seat;
+    cluster.wait(answered + 2100ms - cluster.now());
+    for (const char* seat : {first, second}) EXPECT_EQ(get(seat), std::nullopt) << seat;
   }
 }
 

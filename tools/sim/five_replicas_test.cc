@@ -111,6 +111,36 @@ TEST_F(FiveReplicas, LetNoTwoClocksVouchForAnOutage) {
   for (SimulatedServer* server : members) cluster.set_wall_error(server->host(), 0s);
 }
 
+TEST_F(FiveReplicas, NorOnceTwoOthersHaveBeenDemoted) {
+  for (SimulatedServer* server : {members[3], members[4]}) server->kill();
+  cluster.wait(7s);
+  const Instant ends_at = cluster.now() + 20s;
+  ASSERT_TRUE(alice.insert("held", "alice", {.ttl = 20s}).ok());
+  for (SimulatedServer* server : {members[1], members[2]}) {
+    server->kill();
+    server->clock_note.clear();
+    server->host().clock().set_daemon(MachineClock::Daemon::kAlways);
+    cluster.set_wall_error(server->host(), 400s);
+    server->start();
+  }
+  cluster.wait(ends_at - 200ms - cluster.now());
+  EXPECT_EQ(bob.insert("held", "bob").value, "alice");
+  cluster.wait(500ms);
+  EXPECT_TRUE(bob.insert("held", "bob").ok());
+  for (SimulatedServer* server : members) cluster.set_wall_error(server->host(), 0s);
+}
+
+TEST_F(FiveReplicas, NorDoTwoFastClocksThenOutvoteTheThird) {
+  for (SimulatedServer* server : {members[3], members[4]}) server->kill();
+  cluster.wait(7s);
+  const Instant ends_at = cluster.now() + 20s;
+  ASSERT_TRUE(alice.insert("held", "alice", {.ttl = 20s}).ok());
+  for (SimulatedServer* server : {members[0], members[1]}) server->host().clock().set_rate(1.08);
+  cluster.wait(ends_at - 200ms - cluster.now());
+  EXPECT_EQ(bob.insert("held", "bob").value, "alice");
+  for (SimulatedServer* server : members) server->host().clock().set_rate(1);
+}
+
 // Two votes are ahead of the three that date the hold, and are then a majority of those left.
 TEST(FiveReplicasTime, AHoldDoesNotEndEarlyWhenThoseThatDatedItAreDemoted) {
   ClusterSettings settings{
@@ -136,6 +166,30 @@ TEST(FiveReplicasTime, AHoldDoesNotEndEarlyWhenThoseThatDatedItAreDemoted) {
   while (alice.get("seat").ok()) cluster.wait(10ms);
   EXPECT_GE(cluster.now() - start, 2500ms);
   EXPECT_LT(cluster.now() - start, 3s);
+}
+
+// The parameter is the server that dies.
+class FiveBecomeThree : public testing::TestWithParam<size_t> {};
+INSTANTIATE_TEST_SUITE_P(, FiveBecomeThree, testing::Range<size_t>(0, 5));
+
+TEST_P(FiveBecomeThree, AndAHoldEndsOnTimeThoughAServerDies) {
+  Cluster cluster({.servers = 5, .replicas = 5, .time_daemon = MachineClock::Daemon::kNever});
+  found_on_a_quick_network(cluster);
+  SimulatedClient& alice = cluster.add_client();
+  ASSERT_TRUE(alice.put("seat", "alice", {.ttl = 10s}).ok());
+  const Instant ended_by = cluster.now() + 10s;
+  const GroupId group = cluster.owner_of("seat");
+  SimulatedAdmin resizer(cluster.world(), "resizer");
+  resizer.begin(
+      {.cluster = cluster.addresses()},
+      [](auto& admin, auto done) { admin.set_replicas(3, nullptr, done); }, [](const auto&) {});
+  ASSERT_TRUE(
+      cluster.wait_until([&] { return cluster.listing_of(group).members_size() == 3; }, 5s));
+  cluster.servers()[GetParam()].kill();
+  cluster.wait(ended_by - 100ms - cluster.now());
+  EXPECT_EQ(alice.get("seat").value, "alice");
+  cluster.wait(200ms);
+  EXPECT_EQ(alice.get("seat").outcome, Outcome::kNo);
 }
 
 TEST(ChangeOfReplicas, GoesToFiveAndBackWhileEveryCallSucceeds) {

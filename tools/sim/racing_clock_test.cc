@@ -1,4 +1,4 @@
-// One machine whose monotonic clock is too fast shortens no hold, even while it is the home.
+// One machine whose monotonic clock is too fast changes no hold, even while it is the home.
 #include <gtest/gtest.h>
 
 #include "sim/time_story.h"
@@ -28,6 +28,15 @@ TEST_F(RacingClock, NorOneThatSkipsLessThanAHeartbeat) { expect_skips_to_cost_no
 TEST_F(RacingClock, NorOneThatRunsAtThriceTheRate) {
   cluster.home_of("seat").host().clock().set_rate(3);
   expect_skips_to_cost_nothing(20ms);
+}
+
+TEST_F(RacingClock, LengthensNoHoldThatIsTakenJustAfterASkip) {
+  for (int round = 0; round < 10; round++) {
+    cluster.home_of("seat").host().clock().skip(round % 2 == 0 ? 700ms : 200ms);
+    ASSERT_TRUE(hold(1s).ok());
+    cluster.wait(1100ms);
+    ASSERT_EQ(alice.erase("seat").outcome, Outcome::kNo);
+  }
 }
 
 }  // namespace

@@ -195,6 +195,20 @@ TEST(AnOffsetAboveZero, LastsOnlyUntilAnOlderHomeMayHaveLed) {
   EXPECT_EQ(time.timekeeping()->anchors(0).offset_ms(), 0);
 }
 
+TEST(FirstAnchors, TakeNoTimeFromRebootedClocksAlone) {
+  const raft::Membership members{.voters = {PeerId{1}, PeerId{2}, PeerId{3}}};
+  home::HeardMembers heard = {{PeerId{1}, {.stamp = {.id = 11}, .least_ahead_ms = 3'600'000}},
+                              {PeerId{2}, {.stamp = {.id = 22}, .least_ahead_ms = 3'600'000}}};
+  pb::Timekeeping anchors = home::first_anchors(members.voters, heard);
+  EXPECT_FALSE(home::Votes(members, heard, &anchors).has_majority());
+
+  heard.push_back({PeerId{3}, {.least_ahead_ms = 5}});
+  anchors = home::first_anchors(members.voters, heard);
+  const home::Votes votes(members, heard, &anchors);
+  ASSERT_TRUE(votes.has_majority());
+  EXPECT_EQ(votes.reached_by_most(&home::Votes::Vote::least_ahead_ms), 5);
+}
+
 // Its right clock sides with the one member that was never paused.
 TEST_F(TimeInAnUpgrade, AndOneRebootAfterTwoPauses) {
   for (const size_t number : {0, 1}) {

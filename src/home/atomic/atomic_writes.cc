@@ -36,10 +36,19 @@ bool AtomicWrites::write(pb::Continuation& continuation, const group::OwnedBranc
 
 bool AtomicWrites::begin_or_log(pb::Continuation& continuation, const group::OwnedBranch& owned,
                                 Instant now) {
-  if (!walk::steps_of(continuation).empty() && coordinator_.needs_attempt(continuation)) {
-    return coordinator_.begin(continuation, owned, now);
+  if (walk::steps_of(continuation).empty()) return writer_.write(continuation, owned, now);
+  if (coordinator_.needs_attempt(continuation)) return coordinator_.begin(continuation, owned, now);
+  const HoldEnds::Doubt doubt = hold_ends_.doubt_about(continuation);
+  if (doubt == HoldEnds::Doubt::kPassing) return false;
+  if (doubt == HoldEnds::Doubt::kRecurring && coordinator_.would_run_steps(continuation)) {
+    return leadership_.group().level() >= kOneInstantForHolds &&
+           coordinator_.begin(continuation, owned, now);
   }
-  return writer_.write(continuation, owned, now);
+  const std::deque<LoggedWrites::Entry>& logged = writer_.logged().all();
+  const size_t logged_before = logged.size();
+  if (!writer_.write(continuation, owned, now)) return false;
+  if (logged.size() > logged_before) hold_ends_.note_logged(logged.back());
+  return true;
 }
 
 bool AtomicWrites::prepare(pb::Continuation& continuation, const group::OwnedBranch& owned,
@@ -47,7 +56,10 @@ bool AtomicWrites::prepare(pb::Continuation& continuation, const group::OwnedBra
   prepare_.ParseFromString(continuation.write().coordination());
   const pb::Attempt* holder = prepare_.has_other_intents() ? &prepare_.attempt() : nullptr;
   const Reservations::Waiter waiter = gate_.identify(continuation, &prepare_.attempt());
-  const PinGate::Passage passage = gate_.admit(continuation, waiter, holder, now);
+  const bool is_second_run = prepare_.replaced_intent() != 0;
+  if (is_second_run && leadership_.group().level() < kOneInstantForHolds) return false;
+  const PinGate::Passage passage =
+      gate_.admit(continuation, waiter, holder, now, /*makes_pins=*/!is_second_run);
   if (passage == PinGate::Passage::kWait) return false;
   if (passage == PinGate::Passage::kGiveWay) {
     pb::PartResult result;
@@ -56,6 +68,11 @@ bool AtomicWrites::prepare(pb::Continuation& continuation, const group::OwnedBra
     reply.set_status(pb::Reply::NO);
     reply.set_value(serialize(result));
     return true;
+  }
+  // If the doubt recurs in a first run, the answer shows that, and a second run follows.
+  if (is_second_run ? hold_ends_.awaits_time(continuation, prepare_.as_of_ms())
+                    : hold_ends_.doubt_about(continuation) == HoldEnds::Doubt::kPassing) {
+    return false;
   }
   prepare_.set_intent(random_.nonzero());
   const std::deque<LoggedWrites::Entry>& logged = writer_.logged().all();

@@ -10,17 +10,19 @@ namespace roamtree::home {
 
 class AtomicWrites {
  public:
-  AtomicWrites(Leadership& leadership, Writer& writer, MarkGate& mark_gate, Responder& responder,
-               WaitQueue& waiting, walk::Walker& walker, const Clock& clock, Random& random)
+  AtomicWrites(Leadership& leadership, Writer& writer, HoldEnds& hold_ends, MarkGate& mark_gate,
+               Responder& responder, WaitQueue& waiting, walk::Walker& walker, const Clock& clock,
+               Random& random)
       : leadership_(leadership),
         writer_(writer),
+        hold_ends_(hold_ends),
         responder_(responder),
         random_(random),
         requests_(walker, random),
         gate_(leadership),
         resolver_(leadership, requests_),
-        coordinator_(leadership, writer, gate_, mark_gate, resolver_, requests_, responder, waiting,
-                     walker, clock, random) {}
+        coordinator_(leadership, writer, gate_, hold_ends, mark_gate, resolver_, requests_,
+                     responder, waiting, walker, clock, random) {}
 
   // As Writer::write.
   bool write(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
@@ -36,6 +38,7 @@ class AtomicWrites {
 
   const Leadership& leadership_;
   Writer& writer_;
+  HoldEnds& hold_ends_;
   Responder& responder_;
   Random& random_;
 

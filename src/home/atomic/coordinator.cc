@@ -5,7 +5,6 @@
 #include "base/bound.h"
 #include "base/probes.h"
 #include "base/serialize.h"
-#include "home/atomic/part_holds.h"
 #include "home/eras.h"
 
 namespace roamtree::home {
@@ -23,9 +22,18 @@ uint32_t timeout_ms_of(const pb::Continuation& write) {
   return std::min(std::max(write.timeout_ms(), write.age_ms()), kLongestTimeoutMs);
 }
 
-bool lists(const pb::CommitRecord* commit, uint64_t intent) {
-  return commit != nullptr &&
-         std::ranges::count(commit->intents(), intent, &pb::CommitRecord::Intent::name) > 0;
+// Null unless there is a commit, and it lists the intent.
+const pb::CommitRecord::Intent* find_listed(const pb::CommitRecord* commit, uint64_t intent) {
+  if (commit == nullptr) return nullptr;
+  const auto found = std::ranges::find(commit->intents(), intent, &pb::CommitRecord::Intent::name);
+  return found == commit->intents().end() ? nullptr : &*found;
+}
+
+// Whether the step that failed is not one of the write's own, but inserts a claim's run.
+bool has_lost_run(const pb::Continuation& write, const pb::Decision& decision) {
+  uint32_t own_steps = 0;
+  for (walk::StepReader steps(walk::steps_of(write)); steps.next();) own_steps++;
+  return decision.results().failure().step() >= own_steps;
 }
 
 }  // namespace
@@ -35,7 +43,11 @@ bool Coordinator::needs_attempt(const pb::Continuation& write) const {
   const auto is_elsewhere = [&](std::string_view key) {
     return group.owned_branches().find_served(key) == nullptr;
   };
-  if (!walk::any_key_of(write, is_elsewhere)) return false;
+  return walk::any_key_of(write, is_elsewhere) && would_run_steps(write);
+}
+
+bool Coordinator::would_run_steps(const pb::Continuation& write) const {
+  const group::Group& group = leadership_.group();
   // A retry of a write that has run needs only to meet its record, and a claim that finds no run
   // here runs no step. If it finds one after all, it is held up, and comes here again.
   const auto logged = group::LoggedWrite::of(write.key(), write.write());
@@ -68,14 +80,27 @@ bool Coordinator::begin(pb::Continuation& write, const group::OwnedBranch& owned
   attempt.decision.set_epoch(owned.epoch);
   attempt.write = std::move(write);
 
-  Part elsewhere;
-  for (walk::StepReader steps(walk::steps_of(attempt.write)); const auto step = steps.next();) {
-    if (leadership_.group().owned_branches().find_served(step->key) != nullptr) continue;
-    elsewhere.indexes.push_back(steps.index());
-    walk::append_step(*step, elsewhere.steps);
-  }
-  prepare(attempt, elsewhere);
+  prepare(attempt, steps_where(attempt, [&](uint32_t /*index*/, std::string_view key) {
+            return leadership_.group().owned_branches().find_served(key) == nullptr;
+          }));
+  if (attempt.awaited == 0) end_stage(attempt);
   return true;
+}
+
+Coordinator::Part Coordinator::steps_where(
+    const Attempt& attempt,
+    absl::FunctionRef<bool(uint32_t index, std::string_view key)> is_wanted) {
+  Part part;
+  uint32_t index = 0;
+  const std::string_view inserts = attempt.decision.run().inserts();
+  for (const std::string_view packed : {walk::steps_of(attempt.write), inserts}) {
+    for (walk::StepReader steps(packed); const auto step = steps.next(); index++) {
+      if (!is_wanted(index, step->key)) continue;
+      part.indexes.push_back(index);
+      walk::append_step(*step, part.steps);
+    }
+  }
+  return part;
 }
 
 // Divides the steps by this server's routes. Those are only hints, but each group that is reached
@@ -83,7 +108,10 @@ bool Coordinator::begin(pb::Continuation& write, const group::OwnedBranch& owned
 void Coordinator::prepare(Attempt& attempt, const Part& part) {
   std::map<GroupId, Part> by_group;
   for (walk::StepReader steps(part.steps); const auto step = steps.next();) {
-    Part& smaller = by_group[requests_.likely_group_of(step->key)];
+    // An intent is replaced whole, or not at all.
+    Part& smaller =
+        by_group[part.replaced_intent == 0 ? requests_.likely_group_of(step->key) : GroupId{}];
+    smaller.replaced_intent = part.replaced_intent;
     smaller.indexes.push_back(part.indexes[steps.index()]);
     walk::append_step(*step, smaller.steps);
   }
@@ -92,6 +120,8 @@ void Coordinator::prepare(Attempt& attempt, const Part& part) {
   pb::Prepare coordination;
   *coordination.mutable_attempt() = attempt.name;
   coordination.set_has_other_intents(attempt.sent > 1);
+  coordination.set_replaced_intent(part.replaced_intent);
+  coordination.set_as_of_ms(part.as_of_ms);
   if (attempt.write.write().has_caller_id() && leadership_.group().level() >= kRestoreJobs) {
     coordination.set_date_ms(
         group::request_date_ms(group::LoggedWrite::of(attempt.write.key(), attempt.write.write())));
@@ -101,12 +131,13 @@ void Coordinator::prepare(Attempt& attempt, const Part& part) {
         requests_.make_write(pb::Write::PREPARE, smaller.steps, serialize(coordination));
     request.set_owner(attempt.write.owner());
     requests_.send(std::move(request), timeout_ms_of(attempt.write),
-                   [this, id = attempt.name.id(), sent = std::move(smaller)](
-                       const pb::Reply& reply) { take_answer(id, sent, reply); });
+                   [this, id = attempt.name.id(), sent = std::move(smaller), at = clock_.now()](
+                       const pb::Reply& reply) { take_answer(id, sent, at, reply); });
   }
 }
 
-void Coordinator::take_answer(uint64_t id, const Part& part, const pb::Reply& reply) {
+void Coordinator::take_answer(uint64_t id, const Part& part, Instant asked_at,
+                              const pb::Reply& reply) {
   pb::PartResult result;
   const bool has_result = (reply.status() == pb::Reply::DONE || reply.status() == pb::Reply::NO) &&
                           result.ParseFromString(reply.value());
@@ -141,14 +172,19 @@ void Coordinator::take_answer(uint64_t id, const Part& part, const pb::Reply& re
     const bool is_overloaded = reply.status() == pb::Reply::OVERLOADED;
     return refuse(attempt, is_overloaded ? pb::Reply::OVERLOADED : pb::Reply::UNAVAILABLE);
   }
+  const int64_t behind_ms = restate_times(reply, clock_.now() - asked_at, leadership_, result);
   if (has_intent) {
     pb::Decision::Part& listed = *attempt.decision.add_parts();
     listed.set_intent(result.intent());
     listed.mutable_steps()->Add(taken.indexes.begin(), taken.indexes.end());
-    attempt.keys.push_back(std::move(taken.steps));
+    listed.set_behind_ms(behind_ms);
+    std::erase_if(attempt.intents,
+                  [&](const Intent& old) { return old.name == part.replaced_intent; });
+    attempt.intents.push_back(
+        {result.intent(), std::move(taken), {asked_at, reply.rows_time_ms()}});
   }
-  attempt.holds_end_at = std::min(attempt.holds_end_at, holds_stand_until(reply, attempt.began_at));
-  restate_ends(reply, clock_.now() - attempt.began_at, leadership_, *result.mutable_results());
+  attempt.holds_end_at = std::min(attempt.holds_end_at,
+                                  stands_until(reply.expiry_ms(), reply.rows_time_ms(), asked_at));
   take_results(attempt, part, result);
   const bool has_failed = attempt.decision.results().has_failure();
   if (!has_failed && !left.steps.empty()) {
@@ -157,10 +193,64 @@ void Coordinator::take_answer(uint64_t id, const Part& part, const pb::Reply& re
     if (leadership_.is_held()) walker_.refresh_routes_at(Position{walk::first_key_of(left.steps)});
     prepare(attempt, left);
   }
-  if (--attempt.awaited > 0 && !has_failed) return;
+  if (has_failed && has_lost_run(attempt.write, attempt.decision)) return give_way(attempt);
+  if (--attempt.awaited == 0 || has_failed) end_stage(attempt);
+}
+
+void Coordinator::end_stage(Attempt& attempt) {
+  if (attempt.stage == Stage::kPinningOwnKeys && !attempt.decision.results().has_failure()) {
+    return run_again(attempt);
+  }
   attempt.give_up_at = clock_.now() + std::chrono::milliseconds(timeout_ms_of(attempt.write) / 2);
   attempt.ticket = mark_gate_.take_ticket();
-  ready_.push_back(id);
+  ready_.push_back(attempt.name.id());
+}
+
+bool Coordinator::pin_own_keys(Attempt& attempt) {
+  const pb::Continuation& write = attempt.write;
+  bool can_pin = leadership_.group().level() >= kOneInstantForHolds;
+  if (can_pin && write.write().kind() == pb::Write::CLAIM) {
+    if (writer_.awaits_ended_holds(write)) return false;
+    group::VisitPlan plan = leadership_.group().plan_visit(
+        group::LoggedWrite::of(write.key(), write.write()), leadership_.time_ms());
+    can_pin = plan.verdict == group::Verdict::kPassed && plan.result.has_claimed();
+    attempt.decision.mutable_run()->set_visit(serialize(plan.result));
+    attempt.decision.mutable_run()->set_inserts(std::move(plan.inserts));
+  }
+  if (!can_pin) {
+    give_way(attempt);
+    return true;
+  }
+  attempt.stage = Stage::kPinningOwnKeys;
+  attempt.give_up_at = kNever;
+  absl::flat_hash_set<uint32_t> pinned;
+  for (const Intent& intent : attempt.intents) {
+    pinned.insert(intent.part.indexes.begin(), intent.part.indexes.end());
+  }
+  prepare(attempt, steps_where(attempt, [&](uint32_t index, std::string_view /*key*/) {
+            return !pinned.contains(index);
+          }));
+  if (attempt.awaited == 0) end_stage(attempt);
+  return true;
+}
+
+void Coordinator::run_again(Attempt& attempt) {
+  RT_REACHED("atomic: steps were run again as of one instant");
+  attempt.stage = Stage::kSecondRun;
+  attempt.decision.clear_parts();
+  attempt.decision.clear_results();
+  attempt.output_bytes = 0;
+  std::vector<PartTime> times(attempt.intents.size());
+  std::ranges::transform(attempt.intents, times.begin(), &Intent::time);
+  const Instant now = clock_.now();
+  for (const Intent& intent : attempt.intents) {
+    Part again = steps_where(attempt, [&](uint32_t index, std::string_view /*key*/) {
+      return std::ranges::binary_search(intent.part.indexes, index);
+    });
+    again.replaced_intent = intent.name;
+    again.as_of_ms = common_time_ms(intent.time, times, now);
+    prepare(attempt, again);
+  }
 }
 
 // Adds a part's results to the decision, with the places that its steps have in the whole write.
@@ -190,25 +280,35 @@ void Coordinator::take_results(Attempt& attempt, const Part& part, pb::PartResul
 bool Coordinator::decide(Attempt& attempt, Instant now) {
   if (attempt.ticket > mark_gate_.cleared() && !planted(Bug::kDecideWithoutAsking)) return false;
   if (!leadership_.is_followed(now)) return false;
-  if (clock_.now() >= attempt.holds_end_at && !attempt.decision.results().has_failure()) {
+  const group::OwnedBranch* owned =
+      leadership_.group().owned_branches().find_served(attempt.write.key());
+  if (owned == nullptr || owned->epoch != attempt.decision.epoch()) {
+    RT_REACHED("atomic: a deciding key moved during an attempt");
     give_way(attempt);
     return true;
   }
-  const group::OwnedBranch* owned =
-      leadership_.group().owned_branches().find_served(attempt.write.key());
-  const bool has_moved = owned == nullptr || owned->epoch != attempt.decision.epoch();
+  if (attempt.runs_own_steps()) {
+    const HoldEnds::Doubt doubt = hold_ends_.doubt_about(attempt.write);
+    if (clock_.now() >= attempt.holds_end_at || doubt == HoldEnds::Doubt::kRecurring) {
+      return pin_own_keys(attempt);
+    }
+    if (doubt == HoldEnds::Doubt::kPassing) return false;
+  }
+  return log_decision(attempt, *owned, now);
+}
+
+bool Coordinator::log_decision(Attempt& attempt, const group::OwnedBranch& owned, Instant now) {
   const Reservations::Waiter waiter = gate_.identify(attempt.write, &attempt.name);
-  const PinGate::Passage passage = attempt.decision.results().has_failure()
-                                       ? PinGate::Passage::kGo
-                                       : gate_.admit(attempt.write, waiter, &attempt.name, now);
-  if (RT_REACHED_IF("atomic: a deciding key moved during an attempt", has_moved) ||
-      passage == PinGate::Passage::kGiveWay) {
+  const PinGate::Passage passage = attempt.runs_own_steps()
+                                       ? gate_.admit(attempt.write, waiter, &attempt.name, now)
+                                       : PinGate::Passage::kGo;
+  if (passage == PinGate::Passage::kGiveWay) {
     give_way(attempt);
     return true;
   }
   const size_t logged_before = writer_.logged().all().size();
   if (passage == PinGate::Passage::kWait ||
-      !writer_.write(attempt.write, *owned, now, serialize(attempt.decision))) {
+      !writer_.write(attempt.write, owned, now, serialize(attempt.decision))) {
     return false;
   }
   gate_.release(waiter);
@@ -218,6 +318,9 @@ bool Coordinator::decide(Attempt& attempt, Instant now) {
     return true;
   }
   attempt.is_logged = true;
+  if (attempt.runs_own_steps()) {
+    hold_ends_.note_logged(writer_.logged().all().back(), attempt.holds_end_at);
+  }
   if (attempt.met_congestion) writer_.mark_latest_as_congested();
   logged_.emplace_back(writer_.logged().all().back().index, attempt.name.id());
   return true;
@@ -252,9 +355,9 @@ void Coordinator::give_way(Attempt& attempt) {
 // The attempt must not be one that may yet commit.
 void Coordinator::end(Attempt& attempt, const pb::CommitRecord* commit) {
   if (commit != nullptr) resolver_.commit(*commit);
-  for (int part = 0; part < attempt.decision.parts_size(); part++) {
-    const uint64_t intent = attempt.decision.parts(part).intent();
-    if (!lists(commit, intent)) resolver_.abort(intent, std::move(attempt.keys[part]));
+  for (Intent& intent : attempt.intents) {
+    if (find_listed(commit, intent.name) != nullptr) continue;
+    resolver_.abort(intent.name, std::move(intent.part.steps));
   }
   requests_under_way_.erase(attempt.request);
   bytes_ -= attempt.bytes;
@@ -269,8 +372,10 @@ void Coordinator::tell_outcome(const pb::Continuation& query, const group::Owned
   outcome.set_is_open(commit == nullptr && attempts_.contains(about.attempt()));
   pb::Resolution& resolution = *outcome.mutable_resolution();
   resolution.set_intent(about.intent());
-  resolution.set_commits(lists(commit, about.intent()));
-  if (commit != nullptr) resolution.set_holds_from_ms(commit->holds_from_ms());
+  if (const pb::CommitRecord::Intent* listed = find_listed(commit, about.intent())) {
+    resolution.set_commits(true);
+    resolution.set_holds_from_ms(holds_from_ms(*commit, *listed));
+  }
   if (commit != nullptr) resolution.set_label(commit->label());
   responder_.answer(leadership_, query, owned).set_value(serialize(outcome));
 }

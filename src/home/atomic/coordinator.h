@@ -19,7 +19,7 @@
 //      That makes the intent's changes if it is in the commit record, and removes its pins.
 //   5. Forget. Once every intent in a commit record has been resolved, the record is dropped.
 //
-// So a write never pins a key in its deciding group, and a counter that comes first is as fast as
+// So a write seldom pins a key in its deciding group, and a counter that comes first is as fast as
 // in one group. This follows Sinfonia's minitransactions, with the coordinator's log as in
 // two-phase commit with presumed abort.
 //
@@ -48,7 +48,8 @@
 //
 //   - If a part is refused or unanswered, the attempt ends, and the caller is told to try again.
 //   - If the attempt must give way to an earlier one, the home pauses, and makes another.
-//     So it does if a hold that a part has found may have ended before the decision (part_holds.h).
+//   - If a hold that the steps have found may end before the decision, the attempt pins the keys of
+//     the deciding group too, and has all its steps run again (part_holds.h).
 //   - If the home is deposed, its attempts that it has not logged are over, and their writes are
 //     sent on. The next home resolves the commit records that it finds.
 //   - If two homes cannot reach each other, they go by other members (routing/detours.h).
@@ -67,6 +68,8 @@
 #include <utility>
 #include <vector>
 
+#include "home/atomic/hold_ends.h"
+#include "home/atomic/part_holds.h"
 #include "home/atomic/pin_gate.h"
 #include "home/atomic/requests.h"
 #include "home/atomic/resolver.h"
@@ -78,12 +81,13 @@ namespace roamtree::home {
 class Coordinator {
  public:
   // A write whose attempt has given way goes back to `waiting`.
-  Coordinator(Leadership& leadership, Writer& writer, PinGate& gate, MarkGate& mark_gate,
-              Resolver& resolver, Requests& requests, Responder& responder, WaitQueue& waiting,
-              walk::Walker& walker, const Clock& clock, Random& random)
+  Coordinator(Leadership& leadership, Writer& writer, PinGate& gate, HoldEnds& hold_ends,
+              MarkGate& mark_gate, Resolver& resolver, Requests& requests, Responder& responder,
+              WaitQueue& waiting, walk::Walker& walker, const Clock& clock, Random& random)
       : leadership_(leadership),
         writer_(writer),
         gate_(gate),
+        hold_ends_(hold_ends),
         mark_gate_(mark_gate),
         resolver_(resolver),
         requests_(requests),
@@ -95,6 +99,8 @@ class Coordinator {
 
   // Whether some of the write's steps are on keys that this group does not serve.
   bool needs_attempt(const pb::Continuation& write) const;
+  // Whether its steps would run, if it were logged now.
+  bool would_run_steps(const pb::Continuation& write) const;
   // Takes the write, or returns false if it must wait. `owned` holds its key, and is not sealed.
   bool begin(pb::Continuation& write, const group::OwnedBranch& owned, Instant now);
   // Answers an OutcomeQuery that has been confirmed.
@@ -108,21 +114,33 @@ class Coordinator {
   struct Part {
     std::vector<uint32_t> indexes;
     std::string steps;
+    // As in pb::Prepare.
+    uint64_t replaced_intent = 0;
+    uint64_t as_of_ms = 0;
   };
+  struct Intent {
+    uint64_t name = 0;
+    // Of its steps, only the keys are kept.
+    Part part;
+    PartTime time;
+  };
+  // The last two are the second way of part_holds.h.
+  enum class Stage { kFirstRun, kPinningOwnKeys, kSecondRun };
   struct Attempt {
     pb::Continuation write;
     pb::Attempt name;
     uint64_t request = 0;
     size_t bytes = 0;
     Instant began_at;
+    Stage stage = Stage::kFirstRun;
     // When the first hold that its parts have found may end.
     Instant holds_end_at = kNever;
     // How many parts have been sent, and how many of those are yet to answer.
     int sent = 0;
     int awaited = 0;
     pb::Decision decision;
-    // The keys of each of the decision's parts, as packed steps.
-    std::vector<std::string> keys;
+    // Those of the decision's parts, and those that are yet to be replaced.
+    std::vector<Intent> intents;
     size_t output_bytes = 0;
     // Until when its decision may wait to be logged, once it is ready.
     Instant give_up_at = kNever;
@@ -130,12 +148,23 @@ class Coordinator {
     MarkGate::Ticket ticket;
     bool is_logged = false;
     bool met_congestion = false;
+
+    // Whether applying its decision will read and change rows of the deciding group.
+    bool runs_own_steps() const {
+      return stage == Stage::kFirstRun && !decision.results().has_failure();
+    }
   };
 
   void prepare(Attempt& attempt, const Part& part);
-  void take_answer(uint64_t id, const Part& part, const pb::Reply& reply);
+  void take_answer(uint64_t id, const Part& part, Instant asked_at, const pb::Reply& reply);
   void take_results(Attempt& attempt, const Part& part, pb::PartResult& result);
-  // Returns false if the decision must wait.
+  static Part steps_where(const Attempt& attempt,
+                          absl::FunctionRef<bool(uint32_t index, std::string_view key)> is_wanted);
+  void end_stage(Attempt& attempt);
+  void run_again(Attempt& attempt);
+  // These return false if the attempt must wait.
+  bool pin_own_keys(Attempt& attempt);
+  bool log_decision(Attempt& attempt, const group::OwnedBranch& owned, Instant now);
   bool decide(Attempt& attempt, Instant now);
   void finish_applied();
   void refuse(Attempt& attempt, pb::Reply::Status status);
@@ -145,6 +174,7 @@ class Coordinator {
   Leadership& leadership_;
   Writer& writer_;
   PinGate& gate_;
+  HoldEnds& hold_ends_;
   MarkGate& mark_gate_;
   Resolver& resolver_;
   Requests& requests_;

@@ -14,41 +14,63 @@ constexpr uint64_t kMostTimeLeftMs = 3'600'000;
 constexpr int64_t kAgreementMs = 2 * kClockToleranceMs;
 
 // The end of the key's row. If its leaf has left memory, the first end in its branch.
-uint64_t end_of(std::string_view key, const Leadership& part) {
+uint64_t end_of(std::string_view key, const Leadership& part, uint64_t after_ms) {
   const group::OwnedBranch* owned = part.group().owned_branches().find_served(key);
   if (owned == nullptr) return tree::kNoExpiry;
   const uint64_t first_ms = owned->branch.summary.earliest_expiry;
   if (first_ms == tree::kNoExpiry) return first_ms;
   const tree::Node* leaf = tree::descend(part.nodes(), owned->branch, Position{key});
-  if (leaf == nullptr) return std::max(first_ms, part.group().time().now_ms() + 1);
+  if (leaf == nullptr) return std::max(first_ms, after_ms + 1);
   const std::optional<tree::Row> row = leaf->find(key);
   return row ? row->expiry : tree::kNoExpiry;
 }
 
+uint64_t latest_time_ms(const PartTime& part, Instant now) {
+  return std::min(part.told_ms, kLatestExpiryMs) + (now - part.asked_at) / 1ms + 1;
+}
+
 }  // namespace
 
-void tell_of_holds(const pb::Continuation& prepare, const Leadership& part, pb::Reply& answer) {
-  for (walk::StepReader steps(walk::steps_of(prepare)); const auto step = steps.next();) {
+uint64_t first_end_ms(const pb::Continuation& write, const Leadership& group, uint64_t after_ms) {
+  uint64_t first_ms = tree::kNoExpiry;
+  if (group.group().earliest_expiry_ms() == tree::kNoExpiry) return first_ms;
+  for (walk::StepReader steps(walk::steps_of(write)); const auto step = steps.next();) {
     // These do the same whether or not the key is there.
     if (step->kind == AtomicStep::Kind::kPut || step->kind == AtomicStep::Kind::kErase) continue;
-    const uint64_t end_ms = end_of(step->key, part);
-    // Another intent may keep a row that these steps took for absent.
-    if (tree::has_expired(end_ms, part.group().time().now_ms())) continue;
-    answer.set_expiry_ms(tree::earlier_expiry(answer.expiry_ms(), end_ms));
+    const uint64_t end_ms = end_of(step->key, group, after_ms);
+    if (!tree::has_expired(end_ms, after_ms)) first_ms = tree::earlier_expiry(first_ms, end_ms);
   }
-  if (answer.expiry_ms() != tree::kNoExpiry) part.clocks().tell_rows_time(answer);
+  return first_ms;
 }
 
-Instant holds_stand_until(const pb::Reply& answer, Instant asked_at) {
-  if (answer.expiry_ms() == tree::kNoExpiry) return kNever;
-  if (answer.rows_time_ms() == 0) return asked_at;
-  const uint64_t left_ms = answer.expiry_ms() - std::min(answer.expiry_ms(), answer.rows_time_ms());
-  return asked_at + std::chrono::milliseconds(std::min(left_ms, kMostTimeLeftMs));
+void tell_of_holds(const pb::Continuation& prepare, const Leadership& part, pb::Reply& answer) {
+  answer.set_expiry_ms(first_end_ms(prepare, part, part.group().time().now_ms()));
+  if (answer.expiry_ms() != tree::kNoExpiry || prepare.write().ttl_ms() != 0) {
+    part.clocks().tell_rows_time(answer);
+  }
 }
 
-void restate_ends(const pb::Reply& answer, Duration round_trip, const Leadership& deciding,
-                  pb::StepResults& results) {
-  if (answer.rows_time_ms() == 0 || deciding.clocks().earliest_ms() == 0) return;
+Instant stands_until(uint64_t end_ms, uint64_t time_ms, Instant at) {
+  if (end_ms == tree::kNoExpiry) return kNever;
+  if (time_ms == 0) return at;
+  const uint64_t left_ms = end_ms - std::min(end_ms, time_ms);
+  return at + std::chrono::milliseconds(std::min(left_ms, kMostTimeLeftMs));
+}
+
+uint64_t common_time_ms(const PartTime& part, std::span<const PartTime> all, Instant now) {
+  if (part.told_ms == 0) return 0;
+  const uint64_t own_ms = latest_time_ms(part, now);
+  uint64_t common_ms = own_ms;
+  for (const PartTime& other : all) {
+    const bool is_ahead = other.told_ms > own_ms + kAgreementMs;
+    if (!is_ahead) common_ms = std::max(common_ms, latest_time_ms(other, now));
+  }
+  return common_ms;
+}
+
+int64_t restate_times(const pb::Reply& answer, Duration round_trip, const Leadership& deciding,
+                      pb::PartResult& result) {
+  if (answer.rows_time_ms() == 0 || deciding.clocks().earliest_ms() == 0) return 0;
   pb::Reply own;
   deciding.clocks().tell_rows_time(own);
   const auto latest = [](const pb::Reply& told) {
@@ -60,14 +82,28 @@ void restate_ends(const pb::Reply& answer, Duration round_trip, const Leadership
   };
   const int64_t ahead_ms = std::clamp<int64_t>(0, earliest(own) - round_trip / 1ms - latest(answer),
                                                latest(own) - earliest(answer));
-  if (std::abs(ahead_ms) <= kAgreementMs) return;
+  if (std::abs(ahead_ms) <= kAgreementMs) return 0;
 
   const auto restate = [&](auto& row) {
     if (row.expiry_ms() == tree::kNoExpiry) return;
     row.set_expiry_ms(group::shifted(row.expiry_ms(), ahead_ms));
   };
+  pb::StepResults& results = *result.mutable_results();
   std::ranges::for_each(*results.mutable_outputs(), restate);
   if (results.has_failure()) restate(*results.mutable_failure());
+  if (deciding.group().level() < kOneInstantForHolds) return 0;
+
+  // As if the answer had taken no time. No start is then restated as later than it really is.
+  const int64_t behind_ms = latest(own) - latest(answer);
+  if (result.holds_from_ms() != 0) {
+    result.set_holds_from_ms(group::shifted(result.holds_from_ms(), behind_ms));
+  }
+  return behind_ms;
+}
+
+uint64_t holds_from_ms(const pb::CommitRecord& commit, const pb::CommitRecord::Intent& intent) {
+  // Unsigned, since a peer may have given both. A start that is far off is ignored.
+  return commit.holds_from_ms() - static_cast<uint64_t>(intent.behind_ms());
 }
 
 }  // namespace roamtree::home

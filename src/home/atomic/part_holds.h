@@ -1,25 +1,56 @@
-// What a write of several steps must know of the holds that its parts meet in other groups.
+// The one instant at which a write of several steps judges all the holds that it meets.
 //
-// A pin stops writes, but not time. The write takes effect at its decision (coordinator.h), so it
-// may rest only on holds that have not ended by then. Groups' times may differ, so a part tells of
-// an end together with its own time, and the deciding home goes by the difference alone.
+// A pin stops writes, but not time. A write *rests on* the holds that its steps have found
+// standing, and the invariant is that it takes effect at an instant at which all of those stand,
+// and all the others have ended. That is so in one of two ways:
+//
+//  1. Usually the write is logged before any of those holds may end. If it is still in the log when
+//     one does, the reads that then arrive wait until it has been applied (hold_ends.h).
+//  2. If a hold may have ended first, another attempt could meet the next hold's end, and so on for
+//     ever. So the attempt pins its keys in the deciding group too. No row that it names can then
+//     change, so any instant until its decision will do. It chooses the present, and has every part
+//     run its steps a second time, *as of* that instant. The new intents replace the old.
+//
+// Groups' times may differ. So a part tells its own time with its answer, and the deciding home
+// restates the ends of its holds, and the start of its new ones.
 #pragma once
+
+#include <span>
 
 #include "home/leadership.h"
 #include "proto/atomic.pb.h"
 
 namespace roamtree::home {
 
+// The first end after `after_ms` of any hold in this group that the write's steps rest on, or
+// kNoExpiry. It may be too early if a leaf is not in memory.
+uint64_t first_end_ms(const pb::Continuation& write, const Leadership& group, uint64_t after_ms);
+
 // Adds to the answer to a PREPARE, which has just been applied, the group's time and the first end
 // of any hold that its steps rest on.
 void tell_of_holds(const pb::Continuation& prepare, const Leadership& part, pb::Reply& answer);
 
-// Until when all of those holds are sure to stand, if the PREPARE was sent at `asked_at`.
-Instant holds_stand_until(const pb::Reply& answer, Instant asked_at);
+// Until when a hold is sure to stand, if its group's time was at most `time_ms` at the instant
+// `at`.
+Instant stands_until(uint64_t end_ms, uint64_t time_ms, Instant at);
 
-// Restates the ends in a part's results in the time of the deciding group, with which the caller
-// is told of them. They stay as they are if the two times agree as far as `round_trip` can show.
-void restate_ends(const pb::Reply& answer, Duration round_trip, const Leadership& deciding,
-                  pb::StepResults& results);
+// What an answer has told of its group's time.
+struct PartTime {
+  Instant asked_at;
+  // No earlier than the time was then. Zero if it did not say.
+  uint64_t told_ms = 0;
+};
+
+// The time as of which a part runs its steps again, or zero for its own present. It is no earlier
+// than that part's time is now, and is the same for all parts whose times agree.
+uint64_t common_time_ms(const PartTime& part, std::span<const PartTime> all, Instant now);
+
+// Restates the times in a part's result in the time of the deciding group, and returns how far the
+// part's is behind that. Nothing changes if the two agree as far as `round_trip` can show.
+int64_t restate_times(const pb::Reply& answer, Duration round_trip, const Leadership& deciding,
+                      pb::PartResult& result);
+
+// When the new holds of a committed intent begin, in the time of its own group.
+uint64_t holds_from_ms(const pb::CommitRecord& commit, const pb::CommitRecord::Intent& intent);
 
 }  // namespace roamtree::home

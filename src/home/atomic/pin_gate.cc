@@ -41,10 +41,10 @@ Reservations::Waiter PinGate::identify(const pb::Continuation& write,
 }
 
 PinGate::Passage PinGate::admit(const pb::Continuation& write, const Reservations::Waiter& waiter,
-                                const pb::Attempt* holder, Instant now) {
+                                const pb::Attempt* holder, Instant now, bool makes_pins) {
   if (!is_in_use()) return Passage::kGo;
-  Passage passage = pass_pins(write, holder, now);
-  if (write.write().kind() == pb::Write::PREPARE && passage == Passage::kGo &&
+  Passage passage = pass_pins(write, makes_pins, holder, now);
+  if (makes_pins && passage == Passage::kGo &&
       RT_REACHED_IF("atomic: a reservation kept out a pin", is_kept_out(write, waiter))) {
     passage = holder != nullptr ? Passage::kGiveWay : Passage::kWait;
   }
@@ -109,8 +109,8 @@ PinGate::Passage PinGate::pass_claim(const pb::Continuation& claim,
   return passage;
 }
 
-PinGate::Passage PinGate::pass_pins(const pb::Continuation& write, const pb::Attempt* holder,
-                                    Instant now) {
+PinGate::Passage PinGate::pass_pins(const pb::Continuation& write, bool makes_pins,
+                                    const pb::Attempt* holder, Instant now) {
   const pb::Write::Kind kind = write.write().kind();
   // A range is cleared only as far as its first pin, so only its own key can hold it up.
   if (kind <= pb::Write::DELETE || kind == pb::Write::TAKE || kind == pb::Write::DELETE_RANGE) {
@@ -122,7 +122,7 @@ PinGate::Passage PinGate::pass_pins(const pb::Continuation& write, const pb::Att
   if (kind == pb::Write::CLAIM) passage = pass_claim(write, holder);
   for (walk::StepReader steps(walk::steps_of(write)); const auto step = steps.next();) {
     if (group.owned_branches().find_served(step->key) == nullptr) continue;
-    passage = std::max(passage, admit_step(*step, kind == pb::Write::PREPARE, holder, now));
+    passage = std::max(passage, admit_step(*step, makes_pins, holder, now));
   }
   return passage;
 }

@@ -34,8 +34,9 @@ class PinGate {
   // The write's name and age. `attempt` is null unless it has one.
   Reservations::Waiter identify(const pb::Continuation& write, const pb::Attempt* attempt) const;
   // Looks at the write's keys in this group. `holder` is its attempt, if that may hold pins.
+  // `makes_pins` is for a PREPARE whose keys that attempt has not pinned yet.
   Passage admit(const pb::Continuation& write, const Reservations::Waiter& waiter,
-                const pb::Attempt* holder, Instant now);
+                const pb::Attempt* holder, Instant now, bool makes_pins = false);
   // Call this when a write that was admitted has been logged, or otherwise no longer waits.
   void release(const Reservations::Waiter& waiter) { reservations_.release(waiter.name); }
   // Call this when a PREPARE has been logged.
@@ -52,7 +53,8 @@ class PinGate {
     replica::LogIndex pinned_at{};
   };
 
-  Passage pass_pins(const pb::Continuation& write, const pb::Attempt* holder, Instant now);
+  Passage pass_pins(const pb::Continuation& write, bool makes_pins, const pb::Attempt* holder,
+                    Instant now);
   Passage pass_claim(const pb::Continuation& claim, const pb::Attempt* holder) const;
   bool is_kept_out(const pb::Continuation& prepare, const Reservations::Waiter& waiter) const;
   Reservations::Keys keys_of(const pb::Continuation& write) const;

@@ -10,6 +10,7 @@
 #include "base/bound.h"
 #include "base/probes.h"
 #include "base/serialize.h"
+#include "home/atomic/part_holds.h"
 #include "walk/steps.h"
 
 namespace roamtree::home {
@@ -73,10 +74,10 @@ void Resolver::commit(const pb::CommitRecord& record) {
   }
   pb::Resolution resolution;
   resolution.set_commits(true);
-  resolution.set_holds_from_ms(record.holds_from_ms());
   resolution.set_label(record.label());
   for (const pb::CommitRecord::Intent& intent : record.intents()) {
     resolution.set_intent(intent.name());
+    resolution.set_holds_from_ms(holds_from_ms(record, intent));
     Remainder whole{attempt, resolution, intent.keys()};
     for (walk::StepReader steps(whole.keys); steps.next();) whole.steps++;
     if (leadership_.group().level() < kSharedResolutions || whole.steps > kMostStepsOfASharer) {
