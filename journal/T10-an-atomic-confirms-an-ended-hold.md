@@ -27,11 +27,16 @@ The home notes when the first hold of each logged write ends (`HoldEnds`). A rea
 To hold back only the reads of the keys that it writes, as the tester proposed, is not enough. The write may have read what an earlier entry wrote, so that entry must be seen too. All reads of the group wait, the checks of mirrors among them.
 An `atomic` within one group had the same fault, and has the same fix.
 
+## A home that is paused with its clock
+
+Both fixes counted the time left on the deciding home's clock. A story showed that a pause of 70 ms hid the end from them.
+Within 600 ms of an end, which is the longest pause that deposes no home, the attempt now asks a majority for the time. Calls that arrive before it is logged do so too, and reads that arrive afterwards wait for its commit.
+To pin the deciding keys throughout those 600 ms would be simpler, but would slow a busy counter to one write in four commits wherever holds are short.
+
 ## Test
 
-`AtomicHolds.OneThatEndsBeforeTheDecisionIsNotMadePermanent` and `.NorIsItReadBesideALaterWrite` failed before the first fix. `.AReadAfterTheEndWaitsForTheDecisionThatRestsOnIt`, `.AndForTheWritesAheadOfThat` and `.AndForAWriteWithinOneGroup` failed before the second. Both testers' scripts pass.
+`AtomicHolds.OneThatEndsBeforeTheDecisionIsNotMadePermanent` and `.NorIsItReadBesideALaterWrite` failed before the first fix. `.AReadAfterTheEndWaitsForTheDecisionThatRestsOnIt`, `.AndForTheWritesAheadOfThat` and `.AndForAWriteWithinOneGroup` failed before the second, and `PausedDecider.*` before the third. Both testers' scripts pass.
 
-## Cost, and what is left
+## Cost
 
-Each key that a step reads is looked up once more, in a branch that has holds. When a hold ends during the commit of a write that rests on it, the group's reads wait for the rest of that commit.
-The time left is counted on the deciding home's clock alone. By reading, a pause of that machine with its clock, too short to depose it, would hide the end. That was not tried.
+Each key that a step reads is looked up once more, in a branch that has holds. If a write of several keys rests on a hold in its last 600 ms, the group's reads wait for that write's commit. If the hold is in another group, the write takes one more round trip, and so do the writes that arrive meanwhile.

@@ -29,5 +29,6 @@ These failed on paper:
 ## Test
 
 `HoldsThatEndInTurn.AreAllReadAsOfOneInstant` and `.HoldUpNoClaim` failed before the fix, with the holds in one other group, in two, in the deciding group, and in both. The tester's script passes.
+On five real servers, three rivals added to a counter in each of three groups while they read 180 holds that kept ending, through three kills and three pauses. All 362 calls succeeded, the counters agreed, and no holds were seen half ended.
 
 Below level 7 the attempt still begins again, so the refusal remains until an upgrade is finished.

@@ -25,3 +25,12 @@ After an unlogged no, the cluster's state is the same as if that attempt had bee
 ## Test
 
 `Loser.WhoseNoWentToAnotherCopyOfItsClientGetsTheSameNo` failed before the fix. A first version used two simulated clients with one seed, but their writes were not taken for one.
+
+## Cost
+
+`scripts/measure --row busy --quick --batch-ms 1 --rate 700000 --ramp --warmup 5`, on a virtual EPYC of 32 cores. Three runs of each commit, in turn, had no error and no wrong answer.
+
+| Commit | Writes' p50, ms | Writes' p99, ms | Servers' CPU for a call, µs |
+|---|---|---|---|
+| e31b0a27, before | 3.3, 3.1, 3.0 | 8.1, 6.6, 6.2 | 15.5, 15.6, 14.9 |
+| 92950d41, after | 4.6, 4.6, 4.5 | 7.3, 7.3, 7.0 | 15.9, 15.8, 15.6 |

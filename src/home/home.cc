@@ -72,7 +72,7 @@ void Home::take(pb::Continuation& continuation, const Arrival& arrival) {
       return;
     }
   }
-  if (answer_on_arrival(continuation, arrival)) return;
+  if (!atomic_writes_.is_near_an_end() && answer_on_arrival(continuation, arrival)) return;
   if (walk::travels(continuation.write().kind())) {
     leadership_.refresh_clocks(clock_.now());
     writer_.note_arrival(continuation);
@@ -121,7 +121,8 @@ bool Home::needs_confirmation(const pb::Continuation& continuation) const {
   }
   if (id() == kTopGroup) return false;
   if (continuation.has_read_changes()) return stream_service_.needs_confirmation(continuation);
-  return !walk::changes_state(continuation) || writer_.depends_on_time(continuation);
+  return !walk::changes_state(continuation) || writer_.depends_on_time(continuation) ||
+         atomic_writes_.is_near_an_end();
 }
 
 Instant Home::serve_confirmed() {

@@ -151,7 +151,7 @@ class Home {
   MarkCoordinator mark_coordinator_;
   // Writes that wait at the mark gate, in the order of their arrival.
   WaitQueue uncleared_;
-  // Reads that wait for a logged write whose hold has ended, in the order of their arrival.
+  // Reads that wait for a logged write whose hold may have ended, in the order of their arrival.
   WaitQueue behind_ends_;
   // Continuations that wait for a majority, in the order of their arrival.
   WaitQueue unconfirmed_;

@@ -110,6 +110,32 @@ TEST_F(AtomicHolds, NorIsItReadBesideALaterWrite) {
   EXPECT_EQ(hers.rows[0].key, "a sold");
 }
 
+// The parameter is how long after her call the home is paused, with its clock.
+class PausedDecider : public AtomicHolds, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(AfterSoManyMs, PausedDecider, testing::Range(2, 16, 2));
+
+TEST_P(PausedDecider, LetsNoCallAfterTheEndComeBeforeThePurchase) {
+  ASSERT_TRUE(end(begin(bob, {S::put("m", "v")})).ok());
+  for (const bool bob_reads : {false, true}) {
+    ASSERT_TRUE(end(begin(bob, {S::put("a sold", "0"), S::put("m", "v")})).ok());
+    const Instant ends_at = cluster.now() + 2s;
+    ASSERT_TRUE(
+        run({S::put("a", "v"), S::put("m seat", "alice", 2s), S::put("m next", "alice", 2s)}).ok());
+    Host& home = cluster.home_of("a").host();
+    cluster.wait(ends_at - 40ms - cluster.now());
+    const Pending& hers = begin(alice, {S::add("a sold", 1), S::touch("m seat", {})});
+    cluster.wait(GetParam() * 1ms);
+    home.freeze();
+    cluster.wait(70ms);
+    ASSERT_TRUE(end(begin(bob, {S::insert("m next", "bob")})).ok());
+    const Pending& his =
+        bob_reads ? begin_get(bob, "a sold") : begin(bob, {S::insert("a sold", "")});
+    cluster.wait(3ms);
+    home.resume();
+    EXPECT_EQ(end(his).value, end(hers).ok() ? "1" : "0") << bob_reads;
+  }
+}
+
 TEST_F(AtomicHolds, AReadAfterTheEndWaitsForTheDecisionThatRestsOnIt) {
   EXPECT_EQ(counter_after_the_end("m seat", {S::add("a sold", 1), S::touch("m seat", {})}), "2");
 }

@@ -29,6 +29,7 @@ class AtomicWrites {
   void tell_outcome(const pb::Continuation& query, const group::OwnedBranch& owned) {
     coordinator_.tell_outcome(query, owned);
   }
+  bool is_near_an_end() const { return coordinator_.is_near_an_end(); }
   Instant turn(Instant now);
   void step_down(std::vector<pb::Continuation>& waiting) { coordinator_.step_down(waiting); }
 

@@ -70,6 +70,7 @@ bool Coordinator::begin(pb::Continuation& write, const group::OwnedBranch& owned
   Attempt& attempt = attempts_[id];
   attempt.request = request;
   attempt.began_at = now;
+  attempt.began_ms = leadership_.clocks().earliest_ms();
   attempt.bytes = 2 * (walk::footprint(write) + most_result_bytes(write));
   bytes_ += attempt.bytes;
   attempt.name.set_id(id);
@@ -198,12 +199,21 @@ void Coordinator::take_answer(uint64_t id, const Part& part, Instant asked_at,
 }
 
 void Coordinator::end_stage(Attempt& attempt) {
-  if (attempt.stage == Stage::kPinningOwnKeys && !attempt.decision.results().has_failure()) {
-    return run_again(attempt);
-  }
+  attempt.asked_time.reset();
   attempt.give_up_at = clock_.now() + std::chrono::milliseconds(timeout_ms_of(attempt.write) / 2);
   attempt.ticket = mark_gate_.take_ticket();
   ready_.push_back(attempt.name.id());
+}
+
+std::optional<Instant> Coordinator::confirmed_now(Attempt& attempt) {
+  if (!attempt.asked_time) attempt.asked_time = leadership_.take_read_ticket();
+  if (leadership_.confirmed_reads() < *attempt.asked_time) return std::nullopt;
+  leadership_.reread_clocks();
+  const Instant now = clock_.now();
+  const int64_t paused_ms =
+      static_cast<int64_t>(leadership_.clocks().latest_ms() - attempt.began_ms) -
+      (now - attempt.began_at) / 1ms;
+  return now + std::clamp<int64_t>(paused_ms, 0, kLongestUnseenPause / 1ms) * 1ms;
 }
 
 bool Coordinator::pin_own_keys(Attempt& attempt) {
@@ -234,23 +244,26 @@ bool Coordinator::pin_own_keys(Attempt& attempt) {
   return true;
 }
 
-void Coordinator::run_again(Attempt& attempt) {
+bool Coordinator::run_again(Attempt& attempt) {
+  const std::optional<Instant> now = confirmed_now(attempt);
+  if (!now) return false;
   RT_REACHED("atomic: steps were run again as of one instant");
   attempt.stage = Stage::kSecondRun;
+  attempt.give_up_at = kNever;
   attempt.decision.clear_parts();
   attempt.decision.clear_results();
   attempt.output_bytes = 0;
   std::vector<PartTime> times(attempt.intents.size());
   std::ranges::transform(attempt.intents, times.begin(), &Intent::time);
-  const Instant now = clock_.now();
   for (const Intent& intent : attempt.intents) {
     Part again = steps_where(attempt, [&](uint32_t index, std::string_view /*key*/) {
       return std::ranges::binary_search(intent.part.indexes, index);
     });
     again.replaced_intent = intent.name;
-    again.as_of_ms = common_time_ms(intent.time, times, now);
+    again.as_of_ms = common_time_ms(intent.time, times, *now);
     prepare(attempt, again);
   }
+  return true;
 }
 
 // Adds a part's results to the decision, with the places that its steps have in the whole write.
@@ -287,14 +300,19 @@ bool Coordinator::decide(Attempt& attempt, Instant now) {
     give_way(attempt);
     return true;
   }
-  if (attempt.runs_own_steps()) {
-    const HoldEnds::Doubt doubt = hold_ends_.doubt_about(attempt.write);
-    if (clock_.now() >= attempt.holds_end_at || doubt == HoldEnds::Doubt::kRecurring) {
-      return pin_own_keys(attempt);
-    }
-    if (doubt == HoldEnds::Doubt::kPassing) return false;
+  if (attempt.stage == Stage::kSecondRun || attempt.decision.results().has_failure()) {
+    return log_decision(attempt, *owned, now);
   }
-  return log_decision(attempt, *owned, now);
+  if (attempt.stage == Stage::kPinningOwnKeys) return run_again(attempt);
+  if (clock_.now() >= attempt.holds_end_at) return pin_own_keys(attempt);
+  if (clock_.now() + kLongestUnseenPause >= attempt.holds_end_at) {
+    const std::optional<Instant> confirmed = confirmed_now(attempt);
+    if (!confirmed) return false;
+    if (*confirmed >= attempt.holds_end_at) return pin_own_keys(attempt);
+  }
+  const HoldEnds::Doubt doubt = hold_ends_.doubt_about(attempt.write);
+  if (doubt == HoldEnds::Doubt::kRecurring) return pin_own_keys(attempt);
+  return doubt == HoldEnds::Doubt::kNone && log_decision(attempt, *owned, now);
 }
 
 bool Coordinator::log_decision(Attempt& attempt, const group::OwnedBranch& owned, Instant now) {
@@ -381,6 +399,7 @@ void Coordinator::tell_outcome(const pb::Continuation& query, const group::Owned
 }
 
 Instant Coordinator::turn(Instant now) {
+  is_near_an_end_ = false;
   if ((attempts_.empty() && paused_.empty()) || !leadership_.is_held()) return kNever;
   finish_applied();
   Instant wake = kNever;
@@ -392,6 +411,7 @@ Instant Coordinator::turn(Instant now) {
       continue;
     }
     ready_.push_back(id);
+    is_near_an_end_ |= attempt.asked_time && attempt.runs_own_steps();
     wake = std::min(wake, attempt.give_up_at);
   }
   for (; !paused_.empty() && paused_.begin()->first <= now; paused_.erase(paused_.begin())) {

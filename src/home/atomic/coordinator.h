@@ -105,6 +105,8 @@ class Coordinator {
   bool begin(pb::Continuation& write, const group::OwnedBranch& owned, Instant now);
   // Answers an OutcomeQuery that has been confirmed.
   void tell_outcome(const pb::Continuation& query, const group::OwnedBranch& owned);
+  // Whether an attempt that is ready rests on a hold whose end is near.
+  bool is_near_an_end() const { return is_near_an_end_; }
   Instant turn(Instant now);
   // Adds the writes that have not been logged.
   void step_down(std::vector<pb::Continuation>& waiting);
@@ -132,7 +134,11 @@ class Coordinator {
     uint64_t request = 0;
     size_t bytes = 0;
     Instant began_at;
+    // The group's time then.
+    uint64_t began_ms = 0;
     Stage stage = Stage::kFirstRun;
+    // Taken after its stage had ended, if it needs to know the time.
+    std::optional<raft::ReadTicket> asked_time;
     // When the first hold that its parts have found may end.
     Instant holds_end_at = kNever;
     // How many parts have been sent, and how many of those are yet to answer.
@@ -161,9 +167,12 @@ class Coordinator {
   static Part steps_where(const Attempt& attempt,
                           absl::FunctionRef<bool(uint32_t index, std::string_view key)> is_wanted);
   void end_stage(Attempt& attempt);
-  void run_again(Attempt& attempt);
+  // The present, by this clock or by the members' if it has been paused. Empty until a majority has
+  // spoken since the attempt's stage ended.
+  std::optional<Instant> confirmed_now(Attempt& attempt);
   // These return false if the attempt must wait.
   bool pin_own_keys(Attempt& attempt);
+  bool run_again(Attempt& attempt);
   bool log_decision(Attempt& attempt, const group::OwnedBranch& owned, Instant now);
   bool decide(Attempt& attempt, Instant now);
   void finish_applied();
@@ -192,6 +201,7 @@ class Coordinator {
   // Those whose decisions are ready to be logged, and those that are in the log, in order.
   std::vector<uint64_t> ready_;
   std::deque<std::pair<replica::LogIndex, uint64_t>> logged_;
+  bool is_near_an_end_ = false;
   // Writes that have given way, by when they go on.
   std::multimap<Instant, pb::Continuation> paused_;
 };

@@ -38,6 +38,12 @@ bool HoldEnds::awaits_time(const pb::Continuation& prepare, uint64_t as_of_ms) {
 }
 
 void HoldEnds::note_logged(const LoggedWrites::Entry& write, Instant parts_stand_until) {
+  // Steps on one key are like any other write to it: the reads of that key wait for its end.
+  const auto is_other = [&](std::string_view key) { return key != write.continuation.key(); };
+  if (write.continuation.write().kind() == pb::Write::ATOMIC &&
+      !walk::any_key_of(write.continuation, is_other)) {
+    return;
+  }
   const uint64_t end_ms = first_end_ms(write.continuation, leadership_, leadership_.time_ms());
   Instant at = parts_stand_until;
   if (end_ms != tree::kNoExpiry) {
@@ -45,7 +51,7 @@ void HoldEnds::note_logged(const LoggedWrites::Entry& write, Instant parts_stand
   }
   if (at == kNever) return;
   // Reads that are waiting already do not wait for this write too, or they might wait for ever.
-  at = std::max(at, write.at);
+  at = std::max(at - kLongestUnseenPause, write.at);
   while (!ends_.empty() && ends_.back().at >= at) ends_.pop_back();
   ends_.push_back({write.index, at});
 }

@@ -5,11 +5,14 @@
 // and all the others have ended. That is so in one of two ways:
 //
 //  1. Usually the write is logged before any of those holds may end. If it is still in the log when
-//     one does, the reads that then arrive wait until it has been applied (hold_ends.h).
+//     one may have, the reads that then arrive wait until it has been applied (hold_ends.h).
 //  2. If a hold may have ended first, another attempt could meet the next hold's end, and so on for
 //     ever. So the attempt pins its keys in the deciding group too. No row that it names can then
 //     change, so any instant until its decision will do. It chooses the present, and has every part
 //     run its steps a second time, *as of* that instant. The new intents replace the old.
+//
+// The deciding home may be paused with its clock. So once an end is near, the attempt waits for a
+// majority to tell the time, and so do all calls that arrive before it has been logged.
 //
 // Groups' times may differ. So a part tells its own time with its answer, and the deciding home
 // restates the ends of its holds, and the start of its new ones.
@@ -21,6 +24,9 @@
 #include "proto/atomic.pb.h"
 
 namespace roamtree::home {
+
+// A home that is paused for longer is deposed (raft/settings.h). An end is *near* within this time.
+inline constexpr Duration kLongestUnseenPause = 600ms;
 
 // The first end after `after_ms` of any hold in this group that the write's steps rest on, or
 // kNoExpiry. It may be too early if a leaf is not in memory.
