@@ -104,6 +104,10 @@ inline constexpr FeatureLevel kAtomicWrites{4};
 inline constexpr FeatureLevel kStepsInPlace{5};
 inline constexpr FeatureLevel kSharedResolutions{5};
 
+// Its steps can be run again under their own pins, as of one instant, and its new holds begin
+// together though their groups' times differ (home/atomic/part_holds.h).
+inline constexpr FeatureLevel kOneInstantForHolds{7};
+
 // Count, and the operations that travel from home to home (walk/travel.h).
 inline constexpr FeatureLevel kTravel{4};
 
@@ -115,9 +119,6 @@ inline constexpr FeatureLevel kWitnesses{5};
 
 // The directory names relays and a gap for links (balance/topology.h).
 inline constexpr FeatureLevel kTopology{5};
-
-// A write whose condition fails may be answered as a read (home/losers.h).
-inline constexpr FeatureLevel kUnloggedLosers{5};
 
 // The request ID table has generations, is changed in place, and may take more of a slice
 // (group/id_generations.h).
