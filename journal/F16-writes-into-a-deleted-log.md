@@ -10,6 +10,6 @@
 
 **Cost.** A descriptor for each segment, and one `fstat` for each, plus one, in every batch. That is on the path of a commit, and was not measured.
 
-**What is left.** A server that stops before its next write loses the deleted files, as if they had been deleted while it was down. Deleted node stores are found by the scrub.
+**What is left.** A server that is killed before its next write loses the deleted files, as if they had been deleted while it was down. [F22](F22-a-log-was-lost-while-it-was-put-back.md) covers renamed and emptied files, and node stores.
 
 **Test.** `test_no_write_is_confirmed_into_a_log_that_was_deleted`.

@@ -25,13 +25,23 @@ No failed sync is ever repeated. A lack of room is met before the sync, and only
 When less than 8 MiB is left for its log, or its checkpoints have left too many dirty nodes, a server tells the other voters that it is *full*. A leader that cannot commit without such a server refuses every write.
 The rest is kept for elections and the erasure of ended holds, on which reads depend. See [disk_room.h](../src/replica/disk_room.h).
 
+Three later changes keep more of the promise:
+
+| What showed | Now | Test |
+|---|---|---|
+| A pinned key could not be read, since a full group refused its resolution like any write | Resolutions and cancellations use the room that is kept for reads | `AtomicStory.APinnedKeyIsReadOnFullDisks` |
+| Holds that nobody read used that room up, at an entry each | Sweeps grow ever rarer while the disks are full, so a watcher hears of such an end late | `HoldsOnFullDisks.DoNotUseUpTheRoomByEnding` |
+| A server exited if it had to set a damaged replica aside | The quarantine waits for room | `test_a_damaged_store_is_rebuilt_in_the_room_that_it_had` |
+
+The second story at first still failed, before any hold had ended. The simulated disk counted a remainder of held room that it would not hand out, which the real one never has. It now hands it out.
+
 ## What remains
 
-- Those 8 MiB are 2,000 commits. A group that erases many holds can use them up, if its entries have grown too large to be written again. Its disks then count as hung, and its reads stop until there is room.
-- So can other groups on the same server, which do not depend on it and go on writing.
-- A server still stops if the write or the sync itself reports the lack of room, as on a file system that copies on write. It does so too if it must set a damaged replica aside on a full disk, or finds no inode.
+- Those 8 MiB are 2,000 commits. A read of an ended hold needs its erasure to be logged, so that no later leader can bring it back. So reads of holds as they end can use the room up, if the log has grown too large to be written again. The disks then count as hung. No finite room can prevent that.
+- So can the small writes of other groups on the same server, which do not depend on it. Their large ones are [dropped](E2-a-full-server-stayed-full.md). To drop all would stop such a group's reads if another of its members died; that was not tried.
+- A server still stops if the write or the sync itself reports the lack of room, as on a file system that copies on write. It does so too if it must move a file into `orphans` on a full disk.
 - An identity that an older program saved has no spare. If the disk is already full when its server is upgraded, it may therefore be [unable to save the higher feature level](a-full-disk-holds-an-upgrade-back.md). The groups that it leads stay at the old level, and change no members, until there is room.
-- Under a quota that `statvfs` does not show, no write is refused beforehand, and a checkpoint may stop the server as before.
+- Under a quota that `statvfs` does not show, no write is refused beforehand.
 
 ## Cost
 
@@ -55,7 +65,7 @@ The tester also found that a full server changed no group's members, and deleted
 A save that waits for room no longer holds those up, and the identity is now written in place. `FullDisks.OneThatLeadsCanBeDrained` fails without the former.
 
 A tester attacked the latest change. A full server was drained, let another be drained, let a dead one be replaced, and was rescued from, with no loss. By reading, a lineage counted as saved while the identity waited for room (since mended).
-`FullDisks.KnownIssueThatHaveUsedUpTheRoom…` is expected to fail: a read of an ended hold waits for its erasure, which needs room.
+`HoldsOnFullDisks.KnownIssueCanEachBeReadAsItEnds` is expected to fail: a read of an ended hold waits for its erasure, which needs room.
 
 With two full disks and 28 single restarts, `status` never said healthy. After joint restarts it did for one look in 4 runs of 5, and with one full disk it twice named a brief outage with no server in its text. All ten runs healed with no restart, and no sale was lost. Both were [mended](status-catches-a-hand-over.md).
 
@@ -67,5 +77,5 @@ A later review found that it had dropped two checks, and both are back: the warn
 
 ## Known issue
 
-If another program keeps two of a group's disks full until the servers have used up the room that they hold, reads can stop too. On a file system that copies on write, or under a quota, a server may still exit with code 5.
+If another program keeps two of a group's disks full until the servers have used up the room that they hold, reads can stop too. On a file system that copies on write, a server may still exit with code 5.
 No data is lost; make room. Give each data directory a file system of its own.

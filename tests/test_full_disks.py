@@ -1,12 +1,13 @@
 """A full disk must not spread. These mount small file systems, so they are skipped without root."""
 
 import itertools
+import os
 import shutil
 
 import pytest
 from harness import DONE, PATIENTLY, REFUSED, UNKNOWN, wait_until
 from load import under_load
-from test_disk_faults import fill_up, mount_small_disk  # noqa: F401 (a fixture)
+from test_disk_faults import committed_entries, fill_up, mount_small_disk  # noqa: F401 (a fixture)
 
 
 def rows(numbers):
@@ -121,4 +122,46 @@ def test_servers_start_and_serve_deletes_on_full_xfs_disks(mount_small_disk, new
     for number in range(200):
         fleet("delete", f"seat{number}", *PATIENTLY)
     assert fleet("get", "seat200", *PATIENTLY).stdout == "alice\n"
+    fleet.assert_none_has_ended(fleet.servers)
+
+
+def free_mib(server):
+    return shutil.disk_usage(server.disk).free >> 20
+
+
+def test_a_server_that_filled_up_recovers_once_the_rows_are_deleted(mount_small_disk, new_fleet):
+    fleet = new_fleet(prepare=lambda fleet: mount_small_disk(fleet.servers[0].disk, mib=128))
+    small = fleet.servers[0]
+    for first in range(0, 40_000, 2000):
+        fleet("load", "-", *PATIENTLY, stdin=rows(range(first, first + 2000)))
+    wait_until(lambda: "The disk is full" in small.log() or "too little room for a copy" in small.log())
+    fleet("delete-range", "--from", "key0000001", "--to", "kez", *PATIENTLY)
+    wait_until(lambda: free_mib(small) > 13)
+    fleet.await_health()
+    fleet("verify", *PATIENTLY)
+    fleet.assert_none_has_ended(fleet.servers)
+
+
+def test_a_damaged_store_is_rebuilt_in_the_room_that_it_had(mount_small_disk, new_fleet):
+    fleet = new_fleet(prepare=lambda fleet: mount_small_disk(fleet.servers[0].disk, mib=400))
+    server = fleet.servers[0]
+    fleet("load", "-", *PATIENTLY, stdin=rows(range(30_000)))
+    wait_until(lambda: all(sum(map(committed_entries, each.disk.glob("nodes/*.lmdb"))) > 30_000 for each in fleet.servers))
+    # Refilled by snapshots, it has no long log whose room would do instead.
+    server.kill()
+    for folder in ("log", "nodes"):
+        shutil.rmtree(server.disk / folder)
+    server.start()
+    fleet.await_health()
+    server.kill()
+    with max(server.disk.glob("nodes/*.lmdb"), key=lambda file: file.stat().st_blocks).open("r+b") as store:
+        store.write(bytes(4096))
+    ballast = fill_up(server)
+    server.start()
+    wait_until(lambda: "make room on the" in server.log())
+    fleet.assert_none_has_ended(fleet.servers)
+    # A little over a third of the reserve.
+    os.truncate(ballast, ballast.stat().st_size - (16 << 20))
+    fleet.await_health()
+    fleet("verify", *PATIENTLY)
     fleet.assert_none_has_ended(fleet.servers)

@@ -110,6 +110,9 @@ inline constexpr FeatureLevel kTravel{4};
 // What the library adds to a claim has room beyond the limits that its caller must keep to.
 inline constexpr FeatureLevel kRoomForClaims{7};
 
+// Leaves that erasures have thinned are packed into fewer (home/repacker.h).
+inline constexpr FeatureLevel kRepacking{7};
+
 // Whoever ships a read may ask a follower to confirm its home (walk/witnesses.h).
 inline constexpr FeatureLevel kWitnesses{5};
 

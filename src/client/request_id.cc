@@ -7,7 +7,7 @@
 #include <charconv>
 #include <utility>
 
-#include "base/check.h"
+#include "base/entropy.h"
 #include "base/probes.h"
 #include "base/uuid.h"
 #include "net/system_clock.h"
@@ -50,7 +50,7 @@ WallTime client::created_at(const RequestId& id) { return from_unix_ms(uuid_time
 
 RequestId RequestId::generate() {
   RequestId id;
-  RT_CHECK(getentropy(id.bytes.data(), id.bytes.size()) == 0);
+  fill_with_entropy(std::as_writable_bytes(std::span(id.bytes)));
   // The kernel of a cloned machine may repeat itself for a while, but its clock's last digits do
   // not.
   const net::SystemClock clock;

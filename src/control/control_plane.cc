@@ -31,7 +31,9 @@ ControlPlane::ControlPlane(const ControlSettings& settings, const Clock& clock, 
       slow_server_detector_(settings_, clock, transport, host),
       replica_reconciler_(settings_, clock, host, transport, directory, identity_,
                           graceful_shutdown_, slow_server_detector_),
-      former_replicas_(clock, host, transport, directory),
+      successors_(clock, transport, directory),
+      former_replicas_(successors_, host, transport, directory),
+      replicas_in_the_way_(clock, successors_, host, transport, directory),
       planner_(settings_, clock, random, host, directory, gossip_),
       callers_(random, transport, directory),
       takeovers_(transport, host, directory, callers_),
@@ -97,7 +99,7 @@ void ControlPlane::receive(PeerId from, const pb::ControlMessage& message) {
       *answer(from).mutable_server_status() = status(message.status_query());
       return;
     case pb::ControlMessage::kServerStatus:
-      return former_replicas_.receive(from, message.server_status());
+      return successors_.receive(from, message.server_status());
     case pb::ControlMessage::kAuditQuery:
       *answer(from).mutable_audit_answer() = replica_reconciler_.audit(message.audit_query());
       return;
@@ -159,7 +161,9 @@ void ControlPlane::tick(Instant due) {
   reporter_.tick();
   const bool directory_is_current = reporter_.directory_is_current() && !identity_.is_saving();
   replica_reconciler_.tick(directory_is_current);
+  successors_.tick();
   if (directory_is_current) former_replicas_.tick();
+  if (directory_is_current) replicas_in_the_way_.tick();
 }
 
 pb::ServerStatus ControlPlane::status(const pb::StatusQuery& query) const {

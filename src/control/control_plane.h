@@ -17,6 +17,7 @@
 #include "control/identity.h"
 #include "control/planner_runner.h"
 #include "control/replica_reconciler.h"
+#include "control/replicas_in_the_way.h"
 #include "control/reporter.h"
 #include "control/settings.h"
 #include "control/slow_server_detector.h"
@@ -66,7 +67,9 @@ class ControlPlane {
   GracefulShutdown graceful_shutdown_;
   SlowServerDetector slow_server_detector_;
   ReplicaReconciler replica_reconciler_;
+  Successors successors_;
   FormerReplicas former_replicas_;
+  ReplicasInTheWay replicas_in_the_way_;
   PlannerRunner planner_;
   Callers callers_;
   Takeovers takeovers_;

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "admin/sound_replicas.h"
 #include "balance/layout.h"
 #include "base/era.h"
 #include "base/probes.h"
@@ -12,9 +11,6 @@
 
 namespace roamtree::control {
 namespace {
-
-// Each server is asked once in this time, and its answer counts for no longer.
-constexpr Duration kRound = 500ms;
 
 // Whether the replica holds keys, and has not seen its group give them all away. A replica applies
 // nothing after a restart until it hears a leader, so its log counts too.
@@ -33,28 +29,12 @@ bool may_hold_last_copy(const replica::Replica& replica) {
   return has_keys;
 }
 
-// The replica's last entries may never have been committed, and a later term may have fewer.
-bool has_got_as_far(const pb::ReplicaReport& other, const replica::Replica& replica) {
-  return era_of(other.last_term()) == era_of(raw(replica.last_term())) &&
-         other.last_index() >= raw(replica.commit_index()) &&
-         std::pair(other.last_term(), other.last_index()) >=
-             std::pair(raw(replica.last_term()), raw(replica.last_index()));
-}
-
 }  // namespace
 
 void FormerReplicas::tick() {
   // Until a store has been opened, it may be another group's or another cluster's.
   if (!host_.has_started()) return;
-  if (!asked_.empty() && clock_.now() >= round_ends_at_) {
-    asked_.clear();
-    answers_.clear();
-  }
   for (const GroupId group : host_.groups()) dispose_of(group);
-}
-
-void FormerReplicas::receive(PeerId from, const pb::ServerStatus& status) {
-  if (asked_.contains(from)) answers_[from] = status;
 }
 
 // After a withdrawal the next tick finds an empty replica, and leaves the quarantined one to the
@@ -76,30 +56,18 @@ void FormerReplicas::dispose_of(GroupId group) {
 
 void FormerReplicas::dispose_by_reports(const replica::Replica& replica,
                                         const pb::Directory::Group& listed) {
-  admin::ReplicaReports reports;
-  const pb::ReplicaReport* leader = nullptr;
-  for (const PeerId server : directory_.servers()) {
-    if (!balance::names(listed, server)) continue;
-    if (asked_.empty()) round_ends_at_ = clock_.now() + kRound;
-    if (asked_.insert(server).second) transport_.to(server).add_control()->mutable_status_query();
-    for (const pb::ReplicaReport& report : answers_[server].replicas()) {
-      if (report.group() != listed.id()) continue;
-      if (report.serving()) leader = &report;
-      if (has_got_as_far(report, replica)) reports[server] = &report;
-    }
-  }
+  const Extent extent = Extent::of(replica);
+  const Successors::Evidence evidence = successors_.find(listed, extent);
+  const pb::ReplicaReport* leader = evidence.leader;
   const PeerId self = transport_.self();
   if (leader == nullptr ||
       std::ranges::count(leader->progress(), raw(self), &pb::MemberProgress::server) != 0) {
     return;
   }
-  if (!has_got_as_far(*leader, replica)) {
+  if (!extent.is_reached_by(*leader)) {
     return host_.withdraw(replica.group(), "The group has carried on without some of this copy.");
   }
-  const size_t size = std::max(leader->voters_size(), balance::kUsualReplicas);
-  if (admin::are_majority_without(self, admin::sound_replicas(*leader, reports), size)) {
-    destroy(replica.group());
-  }
+  if (evidence.is_enough()) destroy(replica.group());
 }
 
 bool FormerReplicas::has_missed_a_rescue(GroupId group) const {

@@ -41,6 +41,7 @@ pb::ReplicaReport describe(replica::Replica& replica) {
   for (const PeerId voter : status.membership.voters) report.add_voters(raw(voter));
   for (const PeerId member : status.membership.demoted) report.add_demoted(raw(member));
   for (const PeerId voter : replica.voters_short_of_room()) report.add_short_of_room(raw(voter));
+  report.set_copy_bytes(replica.disk_bytes() + replica.nodes().dirty_bytes());
   report.set_settled(status.settled && status.membership.learners.empty());
   for (const raft::MemberStatus& member : status.members) {
     if (member.up_to_date) report.add_in_step(raw(member.id));

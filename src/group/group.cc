@@ -194,6 +194,8 @@ bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply
       return true;
     case pb::Command::kExpire:
       return expire(command.expire(), edit);
+    case pb::Command::kRepack:
+      return repack(command.repack(), edit);
     case pb::Command::kRoute:
       return record_route(command.route(), edit);
     case pb::Command::kDirectory:
@@ -421,6 +423,15 @@ bool Group::expire(const pb::Command::Expire& expire, tree::Edit& edit) {
     owned_branches_.find(Position{low})->branch = std::move(branch);
   }
   rows_ += edit.row_change();
+  return true;
+}
+
+bool Group::repack(const pb::Command::Repack& run, tree::Edit& edit) {
+  OwnedBranch* owned = owned_branches_.find(Position{run.low()});
+  if (owned == nullptr || owned->sealed_for) return true;
+  tree::Branch branch = owned->branch;
+  if (!edit.repack(branch, {run.low(), run.high()})) return false;
+  owned->branch = std::move(branch);
   return true;
 }
 

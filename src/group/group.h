@@ -159,6 +159,7 @@ class Group {
   bool end_move(const pb::Command::EndMove& end, tree::Edit& edit);
   bool purge(tree::Edit& edit);
   bool expire(const pb::Command::Expire& expire, tree::Edit& edit);
+  bool repack(const pb::Command::Repack& run, tree::Edit& edit);
   bool record_route(const pb::Route& route, tree::Edit& edit);
   bool take_rescue_step(const pb::Rescue& step, tree::Edit& edit);
   bool refill(const pb::OrphanRows& piece, tree::Edit& edit);

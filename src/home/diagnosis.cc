@@ -126,6 +126,12 @@ void advise(const Obstacle& obstacle, const replica::Replica& replica,
                    "Make room on those disks, or enlarge them. Only reads are still served.",
                    addresses_of(replica.full_voters(), transport));
       }
+      if (!replica.voters_with_room_only_for_deletes().empty()) {
+        return say("too little room is left on the disks of {1}",
+                   "Make room on those disks, enlarge them, or delete keys. Reads and deletes are "
+                   "still served, and so are writes that add nothing and have no request ID.",
+                   addresses_of(replica.voters_without_room(), transport));
+      }
       return say("too little room is left on the disks of {1}",
                  "Make room on those disks, enlarge them, or delete keys. Reads, deletes and "
                  "writes that add nothing are still served.",

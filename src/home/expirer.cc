@@ -54,6 +54,10 @@ bool Expirer::is_about_to_end(const tree::Node* leaf, std::string_view key) {
 Instant Expirer::turn(Instant now) {
   const uint64_t earliest = leadership_.group().earliest_expiry_ms();
   if (earliest == tree::kNoExpiry || is_in_log()) return kNever;
+  if (full_since_ != kNever && leadership_.replica().full_voters().empty()) {
+    full_since_ = kNever;
+    rest_until_ = now;
+  }
   const Instant due = std::max(
       {now + time_until(earliest, leadership_.present_ms()), rest_until_, next_sweep_at()});
   if (now < due && awaited_.empty()) return due;
@@ -139,6 +143,15 @@ void Expirer::sweep(std::vector<KeyRange>& leaves, Instant now) {
   allowance_bytes_ =
       std::min<int64_t>(allowance_bytes_, 0) + found * leadership_.group().node_bytes() / 2;
   rest_until_ = cursor_.empty() ? now + settings_.interval : now;
+  spare_full_disks(now);
+}
+
+// Each entry takes a block of the little room that is kept for reads. So while the disks are full,
+// sweeps grow ever rarer: some 130 in the first day. A row that a read waits for is erased at once.
+void Expirer::spare_full_disks(Instant now) {
+  constexpr int kRestDivisor = 8;
+  full_since_ = leadership_.replica().full_voters().empty() ? kNever : std::min(full_since_, now);
+  if (full_since_ != kNever) rest_until_ += settings_.interval + (now - full_since_) / kRestDivisor;
 }
 
 // A pinned row stays until its intent is resolved, so to log its erasure would only fill the log.

@@ -82,6 +82,7 @@ class Expirer {
   Duration backlog_age() const;
   Instant next_sweep_at() const;
   Duration pause_per_leaf(float highest_price) const;
+  void spare_full_disks(Instant now);
   void sweep(std::vector<KeyRange>& leaves, Instant now);
   bool are_all_expired_rows_pinned(const KeyRange& keys) const;
   void erase(std::vector<KeyRange>& leaves);
@@ -101,6 +102,8 @@ class Expirer {
   // never reach the rest.
   std::string cursor_;
   Instant rest_until_{};
+  // Since when every sweep has found the disks full.
+  Instant full_since_ = kNever;
   // What new holds may add before the next sweep, in a long backlog. One load may overdraw it.
   int64_t allowance_bytes_ = 0;
 };

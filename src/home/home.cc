@@ -285,6 +285,7 @@ Instant Home::turn() {
   Instant wake = maintenance_.turn(now);
   if (leadership_.group().id() != kTopGroup) wake = std::min(wake, order_follower_.turn(now));
   wake = std::min(wake, mover_.turn(now));
+  wake = std::min(wake, repacker_.turn(now));
   wake = std::min(wake, provisional_.turn(now));
   wake = std::min(wake, serve_confirmed());
   wake = std::min(wake, release_cleared());

@@ -30,6 +30,7 @@
 #include "home/move/preparer.h"
 #include "home/move/receiver.h"
 #include "home/reader.h"
+#include "home/repacker.h"
 #include "home/stream_service.h"
 #include "home/timekeeper.h"
 #include "home/wait_queue.h"
@@ -160,6 +161,7 @@ class Home {
   Writer writer_;
   AtomicWrites atomic_writes_;
   Maintenance maintenance_;
+  Repacker repacker_{leadership_};
   Timekeeper timekeeper_;
 };
 

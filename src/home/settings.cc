@@ -1,15 +1,13 @@
 #include "home/settings.h"
 
-#include <unistd.h>
-
-#include "base/check.h"
+#include "base/entropy.h"
 
 namespace roamtree::home {
 
 std::string draw_secret() {
   constexpr size_t kBytes = 16;
   std::string secret(kBytes, '\0');
-  RT_CHECK(getentropy(secret.data(), secret.size()) == 0);
+  fill_with_entropy(std::as_writable_bytes(std::span(secret)));
   return secret;
 }
 

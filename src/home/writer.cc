@@ -5,6 +5,7 @@
 #include "base/probes.h"
 #include "base/uuid.h"
 #include "home/atomic/part_holds.h"
+#include "home/disk_admission.h"
 #include "walk/operation.h"
 #include "walk/steps.h"
 #include "walk/travel.h"
@@ -54,22 +55,6 @@ size_t most_stored_bytes(const pb::Continuation& continuation) {
       walk::traits_of(continuation).reach == walk::Reach::kOneKey ? 1 : kCopiesOfAKey;
   return kCopiesOfAKey * continuation.key().size() +
          copies_of_value * continuation.write().value().size();
-}
-
-// A delete, a bar or a cancellation cannot, and nor can a put that replaces a value by one that is
-// no longer.
-bool may_grow_the_data(const pb::Continuation& continuation, const tree::Node* leaf) {
-  const pb::Write& write = continuation.write();
-  if (write.kind() == pb::Write::CANCEL) return false;
-  if (write.kind() == pb::Write::DELETE || write.kind() == pb::Write::BAR_DATES) return false;
-  if (write.kind() == pb::Write::ATOMIC || write.kind() == pb::Write::PREPARE ||
-      write.kind() == pb::Write::RESOLVE) {
-    return walk::may_store_a_value(write.value());
-  }
-  if (walk::travels(write.kind())) return write.kind() == pb::Write::CLAIM;
-  if (write.kind() == pb::Write::LOAD || leaf == nullptr) return true;
-  const std::optional<tree::Row> row = leaf->find(continuation.key());
-  return !row || (write.kind() == pb::Write::PUT && write.value().size() > row->value.size());
 }
 
 }  // namespace
@@ -163,8 +148,9 @@ bool Writer::write(pb::Continuation& continuation, const group::OwnedBranch& own
       return false;
     }
   }
-  if (!leadership_.replica().voters_without_room().empty() &&
-      (may_grow_the_data(continuation, leaf) || !leadership_.replica().full_voters().empty())) {
+  const DiskAdmission admission = admit_to_disks(continuation, leaf, leadership_);
+  if (admission == DiskAdmission::kWaitForLeaf) return false;
+  if (admission == DiskAdmission::kRefuse) {
     RT_REACHED("home: a write was refused for lack of room on the disks");
     responder_.reject(continuation, pb::Reply::OVERLOADED);
     return true;

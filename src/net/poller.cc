@@ -5,8 +5,8 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <system_error>
 
-#include "base/check.h"
 #include "net/fork_gate.h"
 
 namespace roamtree::net {
@@ -34,7 +34,9 @@ bool Poller::watch(const Descriptor& socket, uint64_t tag) {
 }
 
 std::span<const epoll_event> Poller::wait(Duration timeout) {
-  RT_CHECK(is_open());
+  if (!is_open()) {
+    throw std::system_error(EMFILE, std::generic_category(), "a failure to create an event loop");
+  }
   const Idle idle;
   const timespec limit = to_timespec(timeout);
   int count = epoll_pwait2(epoll_.get(), events_.data(), kMaxEvents, &limit, nullptr);

@@ -150,6 +150,9 @@ bool CheckpointScheduler::pins_log(const Replica& replica, size_t slack) const {
 // full disk none may fit. The only way to free their part of the shared log is to write them again
 // at its end.
 void CheckpointScheduler::rewrite_pinned_records(std::span<Replica* const> replicas) {
+  for (Replica* replica : replicas) {
+    if (replica->log_pin() < context_.log.lost_before()) replica->rewrite_log();
+  }
   if (context_.log.size_bytes() <= while_room_lasts(context_.settings.max_log_bytes)) return;
   // Without this slack, one group's rewrite could make another's necessary, for ever.
   size_t slack = 0;

@@ -30,6 +30,7 @@ void DiskRoom::measure(uint64_t dirty_bytes, uint64_t log_room_bytes, Instant no
   const bool was_within_reserve = space_.free_bytes < space_.reserve_bytes();
   space_ = disk_.space();
   is_short_ = space_.free_bytes < space_.reserve_bytes() + dirty_bytes;
+  is_kept_for_deletes_ = space_.free_bytes < space_.reserve_bytes() / 2 + dirty_bytes;
   if (was_within_reserve || space_.free_bytes >= space_.reserve_bytes()) return;
   spdlog::warn("The disk has only {} MiB free, of a reserve of {} MiB; make room on it.",
                space_.free_bytes >> 20, space_.reserve_bytes() >> 20);
@@ -44,11 +45,12 @@ bool DiskRoom::lets_rewrite(uint64_t bytes) const {
   return bytes <= (space_.free_bytes + log_room_bytes_) / kShareDivisor;
 }
 
-bool DiskRoom::fits_copy(uint64_t bytes, bool may_use_reserve) const {
+bool DiskRoom::fits_copy(uint64_t bytes, bool may_use_reserve, uint64_t freed_bytes) const {
   const store::Space space = disk_.space();
-  uint64_t kept = space.reserve_bytes() / (may_use_reserve ? 2 : 1);
+  uint64_t kept = space.reserve_bytes() / (may_use_reserve ? 3 : 1);
   for (const Claim* claim : claims_) kept += claim->unwritten_bytes;
-  return space.free_bytes >= kept && space.free_bytes - kept >= bytes;
+  const uint64_t free_bytes = space.free_bytes + freed_bytes;
+  return free_bytes >= kept && free_bytes - kept >= bytes;
 }
 
 bool DiskRoom::is_taking_a_copy(Instant now) const {

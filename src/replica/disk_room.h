@@ -5,18 +5,22 @@
 // (store::Space):
 //
 //  - It takes a snapshot only if that fits, and one large snapshot at a time, since each is built
-//    beside the store that it replaces. A replica that the server has already may use half the
-//    reserve to catch up, and so may one without which its group cannot commit.
+//    beside the store that it replaces. A member that has had a vote may use two thirds of the
+//    reserve to catch up, and so may one without which its group cannot commit. If the copy fits
+//    only in place of the old one, that is given up first (control/replicas_in_the_way.h).
 //  - Once it is down to the reserve, it is *short* of room. It then checkpoints much sooner, so
 //    that the log and the stores reuse their space, takes back all that its stores do not use,
 //    and tells the other voters of its groups.
 //  - A leader refuses to let its group grow while every majority includes a voter that lacks room.
 //    One such voter among three stops nothing, and is left to fill up and be replaced.
+//  - Retry records take room too, even those of writes that change no row. They may use half the
+//    reserve. The other half is *kept for deletes* (home/disk_admission.h).
 //
 // Another program may take the reserve too. Whatever then finds no room waits, and is tried again.
 // The log carries on in room that it holds (store/direct_log_files.h). When little of that is left
 // the server is *full*, and a leader that depends on it refuses every write. The rest is for what
-// reads depend on: elections, and the erasure of holds that have ended.
+// reads depend on: elections, the resolution of pinned keys, and the erasure of holds that have
+// ended.
 #pragma once
 
 #include <cstdint>
@@ -55,6 +59,7 @@ class DiskRoom {
   // Looks at the disk, if that is due. `dirty_bytes` have yet to be written to it.
   void measure(uint64_t dirty_bytes, uint64_t log_room_bytes, Instant now);
   bool is_short() const { return is_short_ || is_full(); }
+  bool is_kept_for_deletes() const { return is_kept_for_deletes_ || is_full(); }
   bool is_full() const;
   // What was free beyond the reserve, when the disk was last looked at.
   uint64_t spare_bytes() const {
@@ -63,7 +68,8 @@ class DiskRoom {
   // Whether the log can easily spare this much.
   bool lets_rewrite(uint64_t bytes) const;
 
-  bool fits_copy(uint64_t bytes, bool may_use_reserve) const;
+  // Whether it would, if `freed_bytes` were deleted first.
+  bool fits_copy(uint64_t bytes, bool may_use_reserve, uint64_t freed_bytes = 0) const;
   bool is_taking_a_copy(Instant now) const;
 
   // The chunks of all snapshots so far. A replica that waits for its turn reports this as its
@@ -76,6 +82,7 @@ class DiskRoom {
   store::Space space_;
   uint64_t log_room_bytes_ = 0;
   bool is_short_ = false;
+  bool is_kept_for_deletes_ = false;
   Instant measure_at_{};
 };
 

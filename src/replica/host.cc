@@ -201,10 +201,14 @@ void Host::forget_records(GroupId group, Slot& slot) {
 }
 
 void Host::destroy(GroupId group) {
-  if (!holds(group) || !failure_.ok()) return;
+  if (!holds(group) || !failure_.ok() || quarantined_.is_adding(group)) return;
   close(group);
   destroy_store(group);
   quarantined_.release_unwanted(group);
+}
+
+void Host::give_up(GroupId group) {
+  if (failure_.ok()) replace_by_empty(group, slots_.at(group), /*keeps_copy=*/false);
 }
 
 void Host::withdraw(GroupId group, const std::string& why) {
@@ -308,18 +312,22 @@ void Host::rebuild(GroupId group, const Slot& slot, const store::Status& error) 
   RT_REACHED("replica: a damaged replica was discarded");
   spdlog::warn("{} The replica of group {} has been set aside, and will be rebuilt from its peers.",
                error.sentence, raw(group));
+  replace_by_empty(group, slot,
+                   /*keeps_copy=*/slot.replica == nullptr || !slot.replica->is_empty());
+}
+
+void Host::replace_by_empty(GroupId group, const Slot& slot, bool keeps_copy) {
   // The members come from the hint, because a log that is behind names members that are gone, and
   // other replicas would wait for those.
   std::vector<PeerId> members = slot.hint().members;
   const Replica* replica = slot.replica.get();
-  const bool is_empty = replica != nullptr && replica->is_empty();
   const Era later_era =
       std::max(slot.later_era, replica != nullptr
                                    ? std::max(replica->later_era(), era_of(raw(replica->term())))
                                    : era_of(raw(slot.origin.log.hard_state.term)));
   const ReplayedLog log = replica != nullptr ? replica->log_after_checkpoint() : slot.origin.log;
   close(group);
-  if (is_empty) {
+  if (!keeps_copy) {
     destroy_store(group);
   } else {
     replicas_lost_++;
@@ -363,15 +371,17 @@ Instant Host::flush() {
 
 // Returns when to call again.
 Instant Host::retry_for_room(Instant now) {
+  if (std::ranges::any_of(open_, &Replica::store_lacks_room)) context_.log.give_room_back();
   const bool lacks_store =
       open_.size() < slots_.size() &&
       std::ranges::any_of(slots_, [](const auto& each) { return each.second.lacks_room(); });
-  if (!lacks_store && !context_.log.lacks_room()) return kNever;
+  if (!lacks_store && !context_.log.lacks_room() && !quarantined_.lacks_room()) return kNever;
   if (now < retry_at_) return retry_at_;
   if (now > retry_at_ + kRoomWarningPause) {
     spdlog::warn("The disk is full; make room on the one that holds {}.", disk_.location());
   }
   context_.log.retry();
+  quarantined_.retry();
   for (auto& [group, slot] : slots_) {
     if (!slot.lacks_room()) continue;
     slot.opened.reset();

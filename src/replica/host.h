@@ -63,8 +63,12 @@ class Host {
   // the start found in the log was deleted on purpose.
   void forget_vanished() { vanished_.clear(); }
   // Deletes the replica, so that a later replica of the same group sees nothing of it. A crash may
-  // undo the call.
+  // undo the call. It does nothing while a damaged replica is on its way into quarantine.
   void destroy(GroupId group);
+  // Each deletes a copy, all of which must be known to be safe elsewhere, to make room for a new
+  // one. An empty replica takes the place of an open one.
+  void give_up(GroupId group);
+  void give_up(store::QuarantineId id) { quarantined_.give_up(id); }
   // Puts an open replica into quarantine, as if it were damaged.
   void withdraw(GroupId group, const std::string& why);
   // For a rescue: replaces an open, empty replica by one that begins a new era from the store that
@@ -142,6 +146,7 @@ class Host {
   bool enter_known_era(GroupId group, Slot& slot);
   void forget_records(GroupId group, Slot& slot);
   void rebuild(GroupId group, const Slot& slot, const store::Status& error);
+  void replace_by_empty(GroupId group, const Slot& slot, bool keeps_copy);
   void close(GroupId group);
   void destroy_store(GroupId group);
   void release_quarantined();

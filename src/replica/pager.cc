@@ -231,7 +231,8 @@ store::Changes Pager::freeze() {
   frozen_ = std::exchange(dirty_, {});
   frozen_bytes_ = dirty_bytes_;
   std::ranges::sort(frozen_);
-  store::Changes changes{.freed = std::exchange(freed_, {})};
+  frozen_freed_ = std::exchange(freed_, {});
+  store::Changes changes{.freed = frozen_freed_};
   changes.written.reserve(frozen_.size());
   for (const NodeId id : frozen_) {
     const auto found = slots_.find(id);
@@ -250,6 +251,19 @@ void Pager::checkpointed() {
     }
   }
   remove_dirty_bytes(std::exchange(frozen_bytes_, 0));
+  frozen_freed_ = std::vector<NodeId>();
+}
+
+void Pager::thaw() {
+  for (const NodeId id : std::exchange(frozen_, {})) {
+    const auto found = slots_.find(id);
+    if (found == slots_.end() || found->second.state != State::kFrozen) continue;
+    found->second.state = State::kDirty;
+    dirty_.push_back(id);
+    add_dirty_bytes(footprint(*found->second.node));
+  }
+  remove_dirty_bytes(std::exchange(frozen_bytes_, 0));
+  std::ranges::copy(std::exchange(frozen_freed_, {}), std::back_inserter(freed_));
 }
 
 void Pager::suspend() {
@@ -277,6 +291,7 @@ void Pager::clear() {
   dirty_.clear();
   frozen_.clear();
   freed_.clear();
+  frozen_freed_.clear();
   out_of_digest_.clear();
   wanted_.clear();
   loads_.clear();

@@ -86,9 +86,11 @@ class Pager final : public tree::NodeSource {
   bool has_loads_to_start() const;
 
   // Returns all changes since the last call, for a checkpoint. Call `checkpointed` when that is
-  // durable, and before freezing again.
+  // durable, or `thaw` if it was not stored, before freezing again.
   store::Changes freeze();
   void checkpointed();
+  // Puts the frozen changes back among those for the next checkpoint.
+  void thaw();
 
   // Stops all loads. While a snapshot may be replacing the store, nothing read from it can be
   // trusted.
@@ -153,6 +155,7 @@ class Pager final : public tree::NodeSource {
   std::vector<NodeId> dirty_;
   std::vector<NodeId> frozen_;
   std::vector<NodeId> freed_;
+  std::vector<NodeId> frozen_freed_;
   // The leaves that were taken out of the digest, oldest first. Some may be back, or freed.
   std::deque<NodeId> out_of_digest_;
   size_t dirty_bytes_ = 0;

@@ -85,6 +85,28 @@ class PagerTest : public ::testing::Test {
   Pager pager{cache, store, {}, [this](const store::Status& status) { error = status; }};
 };
 
+TEST_F(PagerTest, ACheckpointThatIsBegunAfreshLosesNoChangeAndWritesNothingThatWasFreed) {
+  constexpr NodeId kNew{4};
+  constexpr NodeId kShortLived{5};
+  for (const NodeId id : {kA, kB, kShortLived}) write(id, "first");
+  pager.commit({.freed = {kC}});
+  pager.freeze();
+  write(kB, "second");
+  pager.thaw();
+  write(kNew, "third");
+  pager.commit({.freed = {kShortLived}});
+
+  const store::Changes changes = pager.freeze();
+  EXPECT_EQ(changes.written.size(), 3);
+  store.checkpoint(changes, nullptr);
+  pager.checkpointed();
+  EXPECT_EQ(pager.dirty_bytes(), 0);
+  ASSERT_EQ(store.nodes.size(), 3);
+  EXPECT_EQ(store.nodes.at(kA)->value_at(0), "first");
+  EXPECT_EQ(store.nodes.at(kB)->value_at(0), "second");
+  EXPECT_EQ(store.nodes.at(kNew)->value_at(0), "third");
+}
+
 TEST_F(PagerTest, ACacheThatFingerprintsHelpToFillReadsAtOnce) {
   NodeCache shared(64 << 10);
   shared.set_stored_nodes(500);

@@ -50,18 +50,53 @@ void QuarantinedReplicas::start(uint64_t cluster) {
 }
 
 void QuarantinedReplicas::add(GroupId group, const ReplayedLog& log) {
-  const store::QuarantineId id = choose_slot(group);
-  copies_[id] = {++last_serial_};
-  quarantine_.add(id, log.encode(), reporter());
-  read(id);
+  begin({choose_slot(group), log.encode(), /*has_store=*/true});
 }
 
 void QuarantinedReplicas::add_entries(GroupId group, const ReplayedLog& log) {
   const store::QuarantineId id = choose_slot(group);
   if (copies_.contains(id)) remove(id, Fate::kLeaveToOperator);
-  copies_[id] = {++last_serial_};
-  quarantine_.add_note(id, log.encode(), reporter());
-  read(id);
+  begin({id, log.encode()});
+}
+
+void QuarantinedReplicas::begin(Addition addition) {
+  copies_[addition.id] = {++last_serial_};
+  additions_[last_serial_] = std::move(addition);
+  write(last_serial_);
+}
+
+void QuarantinedReplicas::write(uint64_t serial) {
+  auto written = lifetime_.guard([this, serial](const store::Status& status) {
+    if (status.code == store::Status::kNoRoom) {
+      additions_.at(serial).lacks_room = true;
+    } else if (status.ok()) {
+      additions_.erase(serial);
+    } else {
+      on_error_(status);
+    }
+  });
+  const Addition& addition = additions_.at(serial);
+  if (addition.has_store) {
+    quarantine_.add(addition.id, addition.note, std::move(written));
+  } else {
+    quarantine_.add_note(addition.id, addition.note, std::move(written));
+  }
+  read(addition.id);
+}
+
+bool QuarantinedReplicas::is_adding(GroupId group) const {
+  return std::ranges::any_of(additions_,
+                             [&](const auto& each) { return each.second.id.group == group; });
+}
+
+bool QuarantinedReplicas::lacks_room() const {
+  return std::ranges::any_of(additions_, [](const auto& each) { return each.second.lacks_room; });
+}
+
+void QuarantinedReplicas::retry() {
+  for (auto& [serial, addition] : additions_) {
+    if (std::exchange(addition.lacks_room, false)) write(serial);
+  }
 }
 
 // A replica that is damaged again before it has caught up holds only what its peers gave it. So
@@ -87,10 +122,12 @@ void QuarantinedReplicas::read(store::QuarantineId id) {
     const bool must_be_kept = data.is_foreign || !data.store->read_error.ok();
     *found = {found->serial, /*is_read=*/true, data.end,       data.checkpoint.raft.last.index,
               must_be_kept,  data.end_is_sure, data.is_foreign};
+    found->disk_bytes = data.store->disk_bytes;
     return data.store->status;
   };
   quarantine_.run(id.group, std::move(work), lifetime_.guard([this, id, found](const auto& status) {
     if (!status.ok()) return on_error_(status);
+    if (additions_.contains(found->serial)) return;
     const auto copy = copies_.find(id);
     if (copy != copies_.end() && copy->second.serial == found->serial) copy->second = *found;
   }));

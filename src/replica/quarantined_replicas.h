@@ -6,8 +6,9 @@
 // `roamtree rescue` salvages the quarantined replicas.
 //
 // A quarantined replica is deleted only when the same group, in the same era, has refilled this
-// server's replica at least as far. If it is released for any other reason, its files are left for
-// the operator.
+// server's replica at least as far, or when the replacement needs its room and a sound majority has
+// all of it (control/replicas_in_the_way.h). If it is released for any other reason, its files are
+// left for the operator.
 #pragma once
 
 #include <map>
@@ -63,6 +64,7 @@ class QuarantinedReplicas {
     bool must_be_kept = false;
     bool end_is_sure = false;
     bool is_foreign = false;
+    uint64_t disk_bytes = 0;
   };
 
   // Lists what is on the disk, which blocks.
@@ -80,6 +82,14 @@ class QuarantinedReplicas {
   void release_replaced(GroupId group, raft::LogPosition end);
   // Releases the group's copies because the server no longer has a replica of the group.
   void release_unwanted(GroupId group);
+  // Deletes a copy, all of which is known to be safe elsewhere.
+  void give_up(store::QuarantineId id) { remove(id, store::Quarantine::Fate::kDelete); }
+
+  // Whether the group's store or entries have yet to reach the quarantine.
+  bool is_adding(GroupId group) const;
+  // An addition that found no room on the disk waits for `retry`.
+  bool lacks_room() const;
+  void retry();
 
   const std::map<store::QuarantineId, Copy>& copies() const { return copies_; }
   // Whether any copy, of one group or of all, is still being written or read.
@@ -91,6 +101,15 @@ class QuarantinedReplicas {
   Era era_of_copies(GroupId group) const;
 
  private:
+  struct Addition {
+    store::QuarantineId id;
+    std::string note;
+    bool has_store = false;
+    bool lacks_room = false;
+  };
+
+  void begin(Addition addition);
+  void write(uint64_t serial);
   store::QuarantineId choose_slot(GroupId group);
   void read(store::QuarantineId id);
   void remove(store::QuarantineId id, store::Quarantine::Fate fate);
@@ -101,6 +120,8 @@ class QuarantinedReplicas {
   // Zero until `start`.
   uint64_t cluster_ = 0;
   std::map<store::QuarantineId, Copy> copies_;
+  // Those that are not durable yet, by their copies' serials.
+  std::map<uint64_t, Addition> additions_;
   uint64_t last_serial_ = 0;
   store::Lifetime lifetime_;
 };

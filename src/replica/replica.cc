@@ -84,7 +84,7 @@ Soundness Replica::soundness() const {
 
 bool Replica::is_keeping_up() const {
   const size_t unapplied = raft_.bytes_after(applied_) - raft_.bytes_after(raft_.commit_index());
-  return !backpressure_.accepting &&
+  return !backpressure_.accepting && !is_log_jammed() &&
          !RT_REACHED_IF("bound: unapplied bytes",
                         unapplied > context_.settings.max_unapplied_bytes);
 }
@@ -141,10 +141,37 @@ void Replica::receive(PeerId from, pb::ReplicaMessage& message) {
     RT_REACHED("replica: a voter that heard the leader refused a takeover");
     message.mutable_raft()->mutable_vote_request()->clear_leader_silence_us();
   }
+  if (message.raft().has_append() && (context_.room.is_full() || is_log_jammed())) {
+    drop_if_no_room(*message.mutable_raft()->mutable_append()->mutable_entries());
+  }
   if (message.has_raft()) return raft_.receive(from, message.raft(), context_.clock.now());
+  if (message.keeps_room_for_deletes() || message.is_full()) {
+    room_for_records_.note_lack(from, raft_, context_.clock.now());
+  }
   if (message.is_full()) room_for_any_write_.note_lack(from, raft_, context_.clock.now());
   if (message.lacks_room()) return room_.note_lack(from, raft_, context_.clock.now());
   snapshots_.receive(from, message, context_.clock.now());
+}
+
+// The log frees nothing until all that it has gathered is written, so that must stay small.
+bool Replica::is_log_jammed() const {
+  constexpr uint64_t kMostBacklogBytes = 1 << 20;
+  return context_.log.lacks_room() && context_.log.backlog_bytes() > kMostBacklogBytes;
+}
+
+// Leaves a heartbeat, as if the network had lost the entries. What is left of a full log is for the
+// small entries that reads depend on.
+void Replica::drop_if_no_room(pb::RaftMessage::Entries& entries) {
+  constexpr size_t kMostBytes = 64 << 10;
+  const Instant now = context_.clock.now();
+  if (is_log_jammed() || (entries.packed().size() > kMostBytes && full_voters().empty())) {
+    drops_entries_until_ = now + DiskRoom::kRetryInterval;
+  }
+  if (now >= drops_entries_until_) return;
+  const raft::LogPosition committed = raft_.position(raft_.commit_index());
+  entries.set_previous_term(raw(committed.term));
+  entries.set_previous_index(raw(committed.index));
+  entries.clear_packed();
 }
 
 void Replica::apply(Instant now) {
@@ -201,13 +228,17 @@ void Replica::prefetch() {
 }
 
 void Replica::flush(Instant now) {
+  // A checkpoint that waits for room gives way to a snapshot, which makes it needless.
+  if (repeat_checkpoint_at_ != kNever && snapshots_.can_install()) {
+    repeat_checkpoint_at_ = kNever;
+    checkpointing_ = checkpoint_lacks_room_ = false;
+  }
   if (snapshots_.can_install() && !checkpointing_) begin_installation(now);
   if (!snapshots_.is_idle() && is_keeping_up() && raft_.disk_keeps_up()) snapshots_.replay(now);
   poll(now);
   snapshots_due_ = snapshots_.is_idle() ? kNever : snapshots_.flush(now);
   pager_.start_loads(now);
-  if (checkpoint_waits_) checkpoint();
-  if (now >= repeat_checkpoint_at_) store_checkpoint();
+  if (checkpoint_waits_ || now >= repeat_checkpoint_at_) checkpoint();
   if (context_.room.is_short() || checkpoint_lacks_room_) announce_lack_of_room(now);
 }
 
@@ -215,15 +246,19 @@ void Replica::announce_lack_of_room(Instant now) {
   // With many more dirty nodes nothing would be applied, and reads would wait.
   const bool is_full =
       context_.room.is_full() || (checkpoint_lacks_room_ && !has_room_for_background_changes());
-  if (std::exchange(announced_full_, is_full) == is_full && now < announce_lack_at_) return;
+  const bool is_for_deletes = context_.room.is_kept_for_deletes() || checkpoint_lacks_room_;
+  const std::pair state(is_for_deletes, is_full);
+  if (std::exchange(announced_, state) == state && now < announce_lack_at_) return;
   announce_lack_at_ = now + GroupRoom::kRepeatInterval;
   const PeerId self = context_.transport.self();
   room_.note_lack(self, raft_, now);
+  if (is_for_deletes) room_for_records_.note_lack(self, raft_, now);
   if (is_full) room_for_any_write_.note_lack(self, raft_, now);
   for (const PeerId voter : members()) {
     if (voter == self) continue;
     pb::ReplicaMessage& message = context_.message_to(voter, group_);
     message.set_lacks_room(true);
+    message.set_keeps_room_for_deletes(is_for_deletes);
     message.set_is_full(is_full);
   }
 }
@@ -332,6 +367,7 @@ bool Replica::can_checkpoint() const {
 }
 
 void Replica::checkpoint() {
+  repeat_checkpoint_at_ = kNever;
   if (!std::exchange(checkpointing_, true)) checkpoint_began_ = context_.clock.now();
   checkpoint_waits_ = machine_->is_within_command();
   if (RT_REACHED_IF("replica: a checkpoint waited for the rest of an entry", checkpoint_waits_)) {
@@ -345,15 +381,15 @@ void Replica::checkpoint() {
                               .group = group_};
   changes.blob = checkpoint.blob(machine_->feature_level());
   changes.can_wait = context_.checkpoints_can_wait;
-  checkpoint_changes_ = std::move(changes);
   checkpoint_index_ = applied_;
-  store_checkpoint();
+  store_checkpoint(std::move(changes));
 }
 
-void Replica::store_checkpoint() {
-  repeat_checkpoint_at_ = kNever;
-  store_->checkpoint(checkpoint_changes_, [this](const auto& stored) {
+void Replica::store_checkpoint(store::Changes changes) {
+  store_->checkpoint(std::move(changes), [this](const auto& stored) {
     if (stored.status.code == store::Status::kNoRoom) {
+      // What is deleted meanwhile need not be written by the next attempt.
+      pager_.thaw();
       if (!std::exchange(checkpoint_lacks_room_, true)) {
         spdlog::warn("A checkpoint of group {} waits for room on the disk.", raw(group_));
       }
@@ -362,7 +398,6 @@ void Replica::store_checkpoint() {
     }
     if (!stored.ok()) return report(stored.status);
     checkpointing_ = checkpoint_lacks_room_ = false;
-    checkpoint_changes_ = {};
     pager_.checkpointed();
     note_checkpoint(checkpoint_index_, stored.value.node_bytes, /*named=*/true);
   });

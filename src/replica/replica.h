@@ -150,6 +150,10 @@ class Replica {
   std::vector<PeerId> voters_without_room() const {
     return room_.obstacles(raft_, context_.clock.now());
   }
+  // Those of them that keep the rest of their reserve for deletes.
+  std::vector<PeerId> voters_with_room_only_for_deletes() const {
+    return room_for_records_.obstacles(raft_, context_.clock.now());
+  }
   // Those of them for whose disks it must take no write at all.
   std::vector<PeerId> full_voters() const {
     return room_for_any_write_.obstacles(raft_, context_.clock.now());
@@ -200,6 +204,10 @@ class Replica {
   // Takes the time at which a complete pass began, or nothing if the store cannot be read now.
   void note_store_read(std::optional<Instant> began) { store_read_at_ = began; }
   void release_unused_room() { store_->release_unused(context_.room.is_short()); }
+  // Whether a checkpoint, or the snapshot that this replica needs, has found no room.
+  bool store_lacks_room() const { return checkpoint_lacks_room_ || snapshots_.lacks_room(); }
+  // About how much of a disk the last checkpoint takes.
+  uint64_t disk_bytes() const { return snapshots_.disk_bytes(); }
 
   // ---- For the CheckpointScheduler, after `flush` ----
 
@@ -209,7 +217,7 @@ class Replica {
   size_t checkpointed_bytes() const;
   bool is_checkpointing() const { return checkpointing_; }
   Instant checkpointing_since() const { return checkpointing_ ? checkpoint_began_ : kNever; }
-  // The running checkpoint has found no room on the disk, and is repeated until it does.
+  // The running checkpoint has found no room on the disk, and is begun afresh until it does.
   bool checkpoint_lacks_room() const { return checkpoint_lacks_room_; }
   bool can_checkpoint() const;
   Instant checkpoint_due() const { return checkpoint_due_; }
@@ -244,7 +252,9 @@ class Replica {
   void halt_if_forked();
   void warn_if_superseded();
   void announce_lack_of_room(Instant now);
-  void store_checkpoint();
+  bool is_log_jammed() const;
+  void drop_if_no_room(pb::RaftMessage::Entries& entries);
+  void store_checkpoint(store::Changes changes);
   void note_checkpoint(LogIndex checkpoint, uint64_t stored_bytes, bool named);
   void begin_installation(Instant now);
   void finish_installation();
@@ -271,9 +281,12 @@ class Replica {
   std::optional<uint64_t> stalled_at_;
   Backpressure backpressure_;
   GroupRoom room_;
+  GroupRoom room_for_records_;
   GroupRoom room_for_any_write_;
   Instant announce_lack_at_{};
-  bool announced_full_ = false;
+  Instant drops_entries_until_ = Instant::min();
+  // The last announcement: whether the room left was for deletes, and whether there was none.
+  std::pair<bool, bool> announced_;
   bool was_superseded_ = false;
   bool is_warm_ = false;
   const Instant opened_at_ = context_.clock.now();
@@ -289,8 +302,6 @@ class Replica {
   bool checkpointing_ = false;
   // The checkpoint has yet to begin.
   bool checkpoint_waits_ = false;
-  // What the running checkpoint holds, in case it must be repeated.
-  store::Changes checkpoint_changes_;
   LogIndex checkpoint_index_{};
   bool checkpoint_lacks_room_ = false;
   Instant repeat_checkpoint_at_ = kNever;

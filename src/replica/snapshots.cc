@@ -22,6 +22,7 @@ void Snapshots::send(PeerId to, LogIndex index, Instant now) {
   offer.set_index(raw(index));
   offer.set_era(raw(raft_.era()));
   offer.set_disk_bytes(disk_bytes_);
+  offer.set_restores_member(raft_.membership().is_voter(to) || raft_.membership().is_demoted(to));
   senders_.try_emplace(to, context_, group_, store_, raft_, offer, to, on_error_);
 }
 
@@ -70,7 +71,10 @@ bool Snapshots::may_begin(PeerId from, const pb::SnapshotOffer& offer, Instant n
     SnapshotReceiver::send_ended(context_, group_, from, offer.transfer(), room.chunks_stored);
     return false;
   }
-  if (room.fits_copy(bytes, disk_bytes_ > 0 || offer.needed_for_quorum())) return true;
+  const bool fits = room.fits_copy(
+      bytes, disk_bytes_ > 0 || offer.restores_member() || offer.needed_for_quorum());
+  declined_index_ = fits ? LogIndex{} : LogIndex{offer.index()};
+  if (fits) return true;
   RT_REACHED("replica: a snapshot was declined for lack of room");
   if (now >= warn_of_no_room_at_) {
     warn_of_no_room_at_ = now + 1min;

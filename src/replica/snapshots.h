@@ -23,6 +23,10 @@ class Snapshots {
   // The store has a later checkpoint, whose nodes take `stored_bytes`.
   void checkpointed(uint64_t stored_bytes, uint64_t node_count);
 
+  uint64_t disk_bytes() const { return disk_bytes_; }
+  // Whether the last offer was declined for lack of room, and is still needed.
+  bool lacks_room() const { return is_useful(declined_index_); }
+
   bool is_idle() const { return senders_.empty() && !receiver_; }
   // Ends the transfers that have been silent for a while, rather than wait for them to go on.
   void drop_stalled(Instant now);
@@ -66,6 +70,7 @@ class Snapshots {
   bool installing_ = false;
   // About how much of a disk a copy of the store would take.
   uint64_t disk_bytes_ = 0;
+  LogIndex declined_index_{};
   Instant warn_of_no_room_at_{};
 };
 

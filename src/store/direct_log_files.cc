@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -38,6 +39,15 @@ Status write_aligned(const File& file, uint64_t offset, std::string_view bytes) 
 
 }  // namespace
 
+// An idle server has had no write at which to notice a loss.
+DirectLogFiles::~DirectLogFiles() {
+  kept_.stop_waiting();
+  committer_.run([this] {
+    KeptFiles::Findings ignored;
+    kept_.mend(ignored);
+  });
+}
+
 Result<std::vector<FileId>> DirectLogFiles::list() {
   const auto [status, numbers] = numbered_files(directory_, kSuffix);
   if (!status.ok()) return status;
@@ -68,8 +78,10 @@ Result<std::string> DirectLogFiles::read(FileId file, uint64_t offset, size_t si
 Status DirectLogFiles::cut(FileId file, uint64_t size) {
   const auto [opened, segment] = File::open(path_of(file), O_WRONLY);
   if (!opened.ok()) return opened;
-  const Status status = segment.truncate(size);
-  return status.ok() ? segment.sync() : status;
+  kept_.release(path_of(file));
+  Status status = segment.truncate(size);
+  if (status.ok()) status = segment.sync();
+  return status.ok() ? kept_.keep(path_of(file)) : status;
 }
 
 void DirectLogFiles::write(FileId file, uint64_t offset, std::string bytes, bool sync,
@@ -83,8 +95,15 @@ void DirectLogFiles::write(FileId file, uint64_t offset, std::string bytes, bool
 
 void DirectLogFiles::reserve(FileId file, uint64_t size, Done<Result<uint64_t>> done) {
   kept_.release(path_of(file));
-  preparer_.run(
-      completion_queue_.make_task([=, this] { return reserve_now(file, size); }, std::move(done)));
+  auto work = [=, this] {
+    Result<uint64_t> reserved = size;
+    reserved.status = kept_.repeat_while_missing(directory_, [&] {
+      reserved = reserve_now(file, size);
+      return reserved.ok() ? kept_.keep(path_of(file)) : reserved.status;
+    });
+    return reserved;
+  };
+  preparer_.run(completion_queue_.make_task(work, std::move(done)));
 }
 
 void DirectLogFiles::remove(FileId file, Done<Status> done) {
@@ -120,21 +139,47 @@ Result<File> DirectLogFiles::open_for_writing(FileId file, bool sync) const {
 }
 
 Status DirectLogFiles::write_now(FileId file, uint64_t offset, std::string_view bytes, bool sync) {
-  if (tail_is_ != std::pair(file, sync) || tail_.is_deleted()) {
-    if (Status status = kept_.put_back_deleted(); !status.ok()) return status;
+  KeptFiles::Findings found;
+  do {
+    // Opening a file that has lost its name would make an empty one.
+    Status status = tail_is_ != std::pair(file, sync) ? kept_.mend(found) : Status{};
+    found.has_changed = false;
+    const auto write = [&] { return write_tail(file, offset, bytes, sync); };
+    if (status.ok()) status = kept_.repeat_while_missing(directory_, write);
+    if (status.ok()) status = kept_.mend(found);
+    has_lost_bytes_ |= found.has_lost_bytes;
+    if (found.has_changed || !status.ok()) tail_is_.reset();
+    if (!status.ok()) return status;
+  } while (found.has_changed);
+  if (offset + bytes.size() == tail_bytes_) has_lost_bytes_ |= was_tail_cut_before(offset);
+  if (!std::exchange(has_lost_bytes_, false)) return {};
+  return {Status::kDamaged,
+          fmt::format("Another program has cut files in {} short.", directory_.string())};
+}
+
+// A write at a file's very end gives it back its length, so only the hole shows the cut.
+bool DirectLogFiles::was_tail_cut_before(uint64_t offset) const {
+  if (offset == 0) return false;
+  const auto last_block = static_cast<off_t>(offset - kBlockBytes);
+  return ::lseek(tail_.descriptor(), last_block, SEEK_HOLE) == last_block;
+}
+
+Status DirectLogFiles::write_tail(FileId file, uint64_t offset, std::string_view bytes, bool sync) {
+  if (tail_is_ != std::pair(file, sync)) {
     Result<File> opened = open_for_writing(file, sync);
     if (!opened.ok()) return opened.status;
     if (Status status = kept_.keep(path_of(file)); !status.ok()) return status;
+    const Result<uint64_t> size = opened.value.size();
+    if (!size.ok()) return size.status;
     tail_ = std::move(opened.value);
     tail_is_ = {file, sync};
-    tail_bytes_ = tail_.size();
+    tail_bytes_ = size.value;
   }
   if (const uint64_t end = offset + bytes.size(); end > tail_bytes_) {
     if (Status status = tail_.allocate(end); !status.ok()) return status;
     tail_bytes_ = end;
   }
-  const Status written = write_aligned(tail_, offset, bytes);
-  return written.ok() ? kept_.put_back_deleted() : written;
+  return write_aligned(tail_, offset, bytes);
 }
 
 Result<uint64_t> DirectLogFiles::reserve_now(FileId file, uint64_t size) {
@@ -184,8 +229,10 @@ Status DirectLogFiles::extend(FileId file, uint64_t size, bool is_allocated) con
   auto [status, segment] = open_for_writing(file, /*sync=*/true);
   if (status.ok() && !is_allocated) status = segment.allocate(size);
   if (!status.ok()) return status;
+  const Result<uint64_t> written = segment.size();
+  if (!written.ok()) return written.status;
   const std::string zeros(kReserveStepBytes, '\0');
-  uint64_t offset = segment.size() / kBlockBytes * kBlockBytes;
+  uint64_t offset = written.value / kBlockBytes * kBlockBytes;
   for (; offset < size && status.ok(); offset += zeros.size()) {
     status = write_aligned(segment, offset, std::string_view(zeros).substr(0, size - offset));
   }

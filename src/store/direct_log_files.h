@@ -26,6 +26,8 @@ class DirectLogFiles final : public LogFiles {
         completion_queue_(completion_queue),
         held_segment_bytes_(held_segment_bytes) {}
 
+  ~DirectLogFiles() override;
+
   Result<std::vector<FileId>> list() override;
   Result<uint64_t> settle(FileId file) override;
   Result<std::string> read(FileId file, uint64_t offset, size_t size) override;
@@ -41,6 +43,8 @@ class DirectLogFiles final : public LogFiles {
   Path path_of(FileId file) const;
   Result<File> open_for_writing(FileId file, bool sync) const;
   Status write_now(FileId file, uint64_t offset, std::string_view bytes, bool sync);
+  Status write_tail(FileId file, uint64_t offset, std::string_view bytes, bool sync);
+  bool was_tail_cut_before(uint64_t offset) const;
   Result<uint64_t> reserve_now(FileId file, uint64_t size);
   Status extend(FileId file, uint64_t size, bool is_allocated) const;
   Path path_of_held(int number) const;
@@ -53,7 +57,7 @@ class DirectLogFiles final : public LogFiles {
   const CompletionQueue& completion_queue_;
   const uint64_t held_segment_bytes_;
   std::atomic<uint64_t> held_bytes_ = 0;
-  // Every segment that this process has replayed or written.
+  // Every segment that this process has replayed, prepared or written.
   KeptFiles kept_;
   // Used only by the loop's thread.
   std::optional<FileId> last_written_;
@@ -64,6 +68,8 @@ class DirectLogFiles final : public LogFiles {
   std::optional<std::pair<FileId, bool>> tail_is_;
   // The tail has at least this much room.
   uint64_t tail_bytes_ = 0;
+  // No write has reported that yet.
+  bool has_lost_bytes_ = false;
 
   Workers committer_{"log-commit", 1, ThreadPriority::kPrompt};
   Workers preparer_{"log-prepare", 1, ThreadPriority::kBackground};

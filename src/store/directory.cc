@@ -101,9 +101,10 @@ class Directory final : public Disk {
   }
 
   Status write_identity(const char* name, std::string_view bytes) const {
-    auto [status, draft] = write_file(path_ / kIdentityDraft, seal(bytes));
-    if (status.lacks_room) return overwrite_identity(name, seal(bytes), waiting_for_room(status));
-    if (status.ok()) hold_room_for_identity(draft);
+    const std::string sealed = seal(bytes);
+    auto [status, draft] = write_file(path_ / kIdentityDraft, sealed);
+    if (status.lacks_room) return overwrite_identity(name, sealed, waiting_for_room(status));
+    if (status.ok()) hold_room_for_identity(draft, sealed);
     if (status.ok()) status = draft.sync();
     return status.ok() ? rename_file(path_ / kIdentityDraft, path_ / name) : status;
   }
@@ -114,17 +115,19 @@ class Directory final : public Disk {
     if (!read_identity(is_spare ? kIdentityFile : kSpareIdentityFile).value) return no_room;
     auto [status, file] = File::open(path_ / name, O_WRONLY);
     if (!status.ok()) return no_room;
-    if (sealed.size() > file.size() && !file.allocate(sealed.size()).ok()) return no_room;
+    const Result<uint64_t> size = file.size();
+    if (!size.ok()) return size.status;
+    if (sealed.size() > size.value && !file.allocate(sealed.size()).ok()) return no_room;
     status = file.write(0, sealed);
     if (!status.ok()) return waiting_for_room(status);
-    if (file.size() > sealed.size()) status = file.truncate(sealed.size());
-    hold_room_for_identity(file);
+    if (size.value > sealed.size()) status = file.truncate(sealed.size());
+    hold_room_for_identity(file, sealed);
     return status.ok() ? file.sync() : status;
   }
 
   // So that a longer one can be written over it. Nothing depends on this.
-  static void hold_room_for_identity(const File& file) {
-    file.allocate(2 * file.size() + kBlockBytes);
+  static void hold_room_for_identity(const File& file, std::string_view sealed) {
+    file.allocate(2 * sealed.size() + kBlockBytes);
   }
 
   // The order matters: on destruction the threads end first, and the lock is released last.

@@ -11,6 +11,7 @@
 
 #include "store/bytes.h"
 #include "store/file.h"
+#include "store/lmdb_audit.h"
 #include "store/log.h"
 #include "store/test_disks.h"
 
@@ -148,7 +149,7 @@ TEST(Directory, AFullDiskAcknowledgesNothingAndLosesNothing) {
   const Checkpoint before = rig.checkpoint(*store, all_nodes(10, 1)).value;
   {
     const FileSizeLimit limit(1 << 20);
-    EXPECT_EQ(rig.checkpoint(*store, all_nodes(1000, 2)).status.code, Status::kFatal);
+    EXPECT_EQ(rig.checkpoint(*store, all_nodes(1000, 2)).status.code, Status::kNoRoom);
 
     Status synced;
     Log log(*rig.disk, {}, [&](const Status& status) { synced = status; });
@@ -159,8 +160,46 @@ TEST(Directory, AFullDiskAcknowledgesNothingAndLosesNothing) {
     EXPECT_THAT(synced.sentence, HasSubstr("make room on the disk"));
     EXPECT_FALSE(log.is_durable(position));
   }
-  EXPECT_EQ(rig.checkpoint(*store, {}).status.code, Status::kFatal);
   EXPECT_EQ(rig.open(store).value, before);
+}
+
+// The file system has room all along, as it has when another program filled it only for a moment.
+TEST(Directory, AWriteThatIsCutShortWaitsForRoom) {
+  for (const size_t node_bytes : {3000, 12'000}) {
+    RealTestDisk rig;
+    std::unique_ptr<NodeStore> store;
+    rig.open(store);
+    const Changes changes = all_nodes(300, 1, node_bytes);
+    for (rlim_t bytes = 100'000; bytes < 900'000; bytes += 77'777) {
+      const FileSizeLimit limit(bytes);
+      ASSERT_EQ(rig.checkpoint(*store, changes).status.code, Status::kNoRoom) << bytes;
+    }
+    const Result<Checkpoint> stored = rig.checkpoint(*store, changes);
+    EXPECT_EQ(stored.value.node_count, 300);
+    EXPECT_EQ(rig.open(store).value, stored.value);
+  }
+}
+
+TEST(Directory, ADeletedStoreIsPutBackBeforeACheckpointCountsAndBeforeItIsClosed) {
+  RealTestDisk rig;
+  std::unique_ptr<NodeStore> store;
+  rig.open(store);
+  rig.checkpoint(*store, all_nodes(20, 1));
+  std::filesystem::remove_all(rig.path / "nodes");
+  const Checkpoint stored = rig.checkpoint(*store, all_nodes(10, 2)).value;
+  EXPECT_EQ(rig.disk->list_stores().value.size(), 1);
+  std::filesystem::remove_all(rig.path / "nodes");
+  store.reset();
+  EXPECT_EQ(rig.open(store).value, stored);
+  EXPECT_EQ(stored.node_count, 20);
+}
+
+// Every call on a file fails once XFS has shut down.
+TEST(Directory, AFileWhoseSizeCannotBeToldIsAFailedDisk) {
+  const File file;
+  EXPECT_EQ(file.size().status.code, Status::kFatal);
+  EXPECT_TRUE(file.size().status.may_pass);
+  EXPECT_NE(lmdb::audit_ahead_of({}, file), "");
 }
 
 // All that this process has open in a directory, named or not.

@@ -53,7 +53,8 @@ class LogFiles {
   virtual Status cut(FileId file, uint64_t size) = 0;
 
   // Creates or extends the file if it must. With `sync`, the bytes are durable when it is done.
-  // Only a write that would extend the file may return kNoRoom.
+  // Only a write that would extend the file may return kNoRoom. kDamaged means that these bytes are
+  // stored, but that earlier ones, of any file, have been lost.
   virtual void write(FileId file, uint64_t offset, std::string bytes, bool sync,
                      Done<Status> done) = 0;
   // Creates the file if it must, and durably extends it with zeros to `size`. Delays no write.

@@ -13,8 +13,6 @@
 
 #include <fmt/format.h>
 
-#include "base/check.h"
-
 namespace roamtree::store {
 namespace {
 
@@ -37,13 +35,23 @@ std::string_view remedy(int error) {
   }
 }
 
+// For a file that could be opened, so that the choice of directory is not to blame. A file system
+// turns read-only when its disk fails.
+Status disk_failure(std::string_view verb, const Path& path, int error) {
+  if (!is_wrong_directory(error)) return cannot(verb, path, error);
+  return {Status::kFatal,
+          fmt::format("Cannot {} {}: {}; check the disk, then start the server again.", verb,
+                      path.string(), std::generic_category().message(error)),
+          /*may_pass=*/true};
+}
+
 }  // namespace
 
 Status cannot(std::string_view verb, const Path& path, int error) {
   return {Status::kFatal,
           fmt::format("Cannot {} {}: {}; {}, then start the server again.", verb, path.string(),
                       std::generic_category().message(error), remedy(error)),
-          !is_wrong_directory(error), is_lack_of_room(error)};
+          !is_wrong_directory(error), is_lack_of_room(error), error == ENOENT};
 }
 
 Status waiting_for_room(Status status) {
@@ -64,15 +72,16 @@ File::~File() {
   if (descriptor_ >= 0) ::close(descriptor_);
 }
 
-uint64_t File::size() const {
+Result<uint64_t> File::size() const {
   struct stat about {};
-  RT_CHECK(::fstat(descriptor_, &about) == 0);
-  return about.st_size;
+  if (::fstat(descriptor_, &about) != 0) return disk_failure("examine", path_, errno);
+  return static_cast<uint64_t>(about.st_size);
 }
 
-bool File::is_deleted() const {
-  struct stat about {};
-  return ::fstat(descriptor_, &about) == 0 && about.st_nlink == 0;
+uint64_t File::readable_bytes() const {
+  const Result<uint64_t> bytes = size();
+  if (!bytes.ok() && failed_reads_ != nullptr) failed_reads_->insert(0);
+  return bytes.value;
 }
 
 Status File::read(uint64_t offset, size_t size, std::string& bytes) const {
@@ -98,7 +107,7 @@ Status File::write(uint64_t offset, std::string_view bytes) const {
     const ssize_t count =
         ::pwrite(descriptor_, &bytes[done], bytes.size() - done, static_cast<off_t>(offset + done));
     if (count < 0 && errno == EINTR) continue;
-    if (count < 0) return cannot("write", path_, errno);
+    if (count < 0) return disk_failure("write", path_, errno);
     done += count;
   }
   return {};
@@ -126,11 +135,11 @@ bool File::punch_hole(uint64_t offset, uint64_t size) const {
 
 Status File::truncate(uint64_t size) const {
   if (::ftruncate(descriptor_, static_cast<off_t>(size)) == 0) return {};
-  return cannot("truncate", path_, errno);
+  return disk_failure("truncate", path_, errno);
 }
 
 Status File::sync() const {
-  return ::fsync(descriptor_) == 0 ? Status{} : cannot("sync", path_, errno);
+  return ::fsync(descriptor_) == 0 ? Status{} : disk_failure("sync", path_, errno);
 }
 
 Status File::settle() const {
@@ -143,10 +152,12 @@ Result<std::string> load_file(const Path& path) {
   const auto [opened, file] = File::open(path, O_RDONLY);
   if (!opened.ok()) return opened;
   if (Status status = file.settle(); !status.ok()) return status;
+  const Result<uint64_t> size = file.size();
+  if (!size.ok()) return size.status;
   std::string bytes;
   Status status;
   for (int attempt = 0; attempt < kReadAttempts; ++attempt) {
-    status = file.read(0, file.size(), bytes);
+    status = file.read(0, size.value, bytes);
     if (status.ok()) return bytes;
   }
   return status;
@@ -219,12 +230,14 @@ namespace {
 Status read_samples_of(const Path& path) {
   const auto [opened, file] = File::open(path, O_RDONLY | O_DIRECT);
   if (!opened.ok()) return opened.may_pass ? opened : Status{};
+  const Result<uint64_t> size = file.size();
+  if (!size.ok()) return size.status;
   constexpr uint64_t kSamples = 16;
   std::set<off_t> offsets;
   for (uint64_t sample = 0; sample < kSamples; sample++) {
     // A hole is read without the disk.
     const off_t data =
-        ::lseek(file.descriptor(), static_cast<off_t>(file.size() / kSamples * sample), SEEK_DATA);
+        ::lseek(file.descriptor(), static_cast<off_t>(size.value / kSamples * sample), SEEK_DATA);
     offsets.insert(std::max<off_t>(data, 0) / off_t{kBlockBytes} * off_t{kBlockBytes});
   }
   alignas(kBlockBytes) std::array<char, kBlockBytes> block{};

@@ -37,11 +37,12 @@ class File {
   ~File();
 
   int descriptor() const { return descriptor_; }
-  uint64_t size() const;
+  Result<uint64_t> size() const;
+  // The size, for those who expect reads to fail. If the disk does not tell it, that counts as a
+  // failed read of the first block, and gives zero.
+  uint64_t readable_bytes() const;
   // The size without its holes.
   uint64_t stored_bytes() const;
-  // Whether it has no name any more.
-  bool is_deleted() const;
 
   // Returns kDamaged if `size` bytes cannot be read.
   Status read(uint64_t offset, size_t size, std::string& bytes) const;

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <chrono>
+#include <span>
 #include <thread>
 #include <utility>
 
@@ -71,15 +72,36 @@ int __wrap_fdatasync(int file) {
 }
 
 ssize_t __wrap_pwrite(int file, const void* bytes, size_t size, off_t offset) {
-  const ssize_t written = __real_pwrite(file, bytes, size, offset);
-  if (current != nullptr && written > 0) current->note_write(offset, written);
-  return written;
+  if (current == nullptr) return __real_pwrite(file, bytes, size, offset);
+  ssize_t done = 0;
+  while (std::cmp_less(done, size)) {
+    const ssize_t written =
+        __real_pwrite(file, static_cast<const char*>(bytes) + done, size - done, offset + done);
+    if (written <= 0) return written;
+    current->note_write(offset + done, written);
+    done += written;
+  }
+  return done;
 }
 
 ssize_t __wrap_writev(int file, const iovec* parts, int count) {
-  const ssize_t written = __real_writev(file, parts, count);
-  if (current != nullptr && written > 0) {
-    current->note_write(::lseek(file, 0, SEEK_CUR) - written, written);
+  ssize_t written = __real_writev(file, parts, count);
+  if (current == nullptr || written <= 0) return written;
+  const off_t end = ::lseek(file, 0, SEEK_CUR);
+  if (end < 0) return -1;
+  const off_t begin = end - written;
+  current->note_write(begin, written);
+  // LMDB seeks before each call, so the rest need not move the file's position.
+  ssize_t wanted = 0;
+  for (const iovec& part : std::span(parts, count)) {
+    wanted += static_cast<ssize_t>(part.iov_len);
+    const ssize_t left = wanted - written;
+    if (left <= 0) continue;
+    const char* rest = static_cast<const char*>(part.iov_base) + part.iov_len - left;
+    if (const ssize_t more = __wrap_pwrite(file, rest, left, begin + written); more != left) {
+      return more;
+    }
+    written = wanted;
   }
   return written;
 }

@@ -4,6 +4,9 @@
 // queue fills with megabytes, and the log's next write waits behind them all. LMDB has no way to do
 // it in steps, so the linker sends its calls of pwrite, writev and fdatasync here
 // (journal/checkpoints.md).
+//
+// LMDB reports a short write as EIO, which would make a full disk look like a failed one. So a
+// write is carried on here until it is whole, or the kernel says why it cannot be.
 #pragma once
 
 #include <sys/types.h>

@@ -1,15 +1,78 @@
 #include "store/kept_files.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <chrono>
+#include <thread>
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 namespace roamtree::store {
+namespace {
+
+constexpr std::chrono::milliseconds kRetryInterval{50};
+constexpr int kAttemptsPerWarning = 200;
+
+// Another file may have taken the name, and nobody knows what that holds.
+Status move_aside(const Path& path) {
+  struct stat other {};
+  if (::stat(path.c_str(), &other) != 0 || other.st_size == 0) return {};
+  return rename_file(path, fmt::format("{}.displaced-{}", path.string(), other.st_ino));
+}
+
+// A crash must not leave part of the file under its name.
+Status copy_back(const File& file, const Path& draft, const Path& path) {
+  Status status = ensure_folder(path.parent_path());
+  if (!status.ok()) return status;
+  std::error_code error;
+  std::filesystem::copy_file(fmt::format("/proc/self/fd/{}", file.descriptor()), draft,
+                             std::filesystem::copy_options::overwrite_existing, error);
+  if (error) return cannot("put back", path, error.value());
+  const Result<File> copy = File::open(draft, O_RDONLY);
+  status = copy.ok() ? copy.value.sync() : copy.status;
+  if (status.ok()) status = move_aside(path);
+  return status.ok() ? rename_file(draft, path) : status;
+}
+
+}  // namespace
+
+Result<bool> put_back_if_lost(const File& file, const Path& path) {
+  struct stat held {};
+  struct stat named {};
+  if (::fstat(file.descriptor(), &held) != 0) return cannot("examine", path, errno);
+  if (::stat(path.c_str(), &named) != 0 && errno != ENOENT) return cannot("examine", path, errno);
+  if (named.st_ino == held.st_ino && named.st_dev == held.st_dev) return false;
+  const Path draft = path.string() + ".back";
+  Status status = copy_back(file, draft, path);
+  if (!status.ok()) {
+    ::unlink(draft.c_str());
+    // To stop the server would destroy the file.
+    status.code = Status::kNoRoom;
+    return status;
+  }
+  spdlog::warn(
+      "Another program deleted or renamed {}, which holds data, and it has been put back; stop "
+      "that program.",
+      path.string());
+  return true;
+}
+
+Result<KeptFiles::Kept> KeptFiles::open(const Path& path) {
+  Result<File> opened = File::open(path, O_RDWR);
+  if (!opened.ok()) return opened.status;
+  struct stat about {};
+  if (::fstat(opened.value.descriptor(), &about) != 0) return cannot("examine", path, errno);
+  return Kept{std::move(opened.value), about.st_ino, about.st_size};
+}
 
 Status KeptFiles::keep(const Path& path) {
-  Result<File> opened = File::open(path, O_RDONLY);
   const std::lock_guard lock(mutex_);
+  if (files_.contains(path)) return {};
+  Result<Kept> opened = open(path);
   if (opened.ok()) files_[path] = std::move(opened.value);
   return opened.status;
 }
@@ -19,26 +82,63 @@ void KeptFiles::release(const Path& path) {
   files_.erase(path);
 }
 
-Status KeptFiles::put_back_deleted() {
-  const std::lock_guard lock(mutex_);
-  for (auto& [path, file] : files_) {
-    if (!file.is_deleted()) continue;
-    if (Status status = ensure_folder(path.parent_path()); !status.ok()) return status;
-    std::error_code error;
-    std::filesystem::copy_file(fmt::format("/proc/self/fd/{}", file.descriptor()), path,
-                               std::filesystem::copy_options::overwrite_existing, error);
-    if (error) return cannot("put back", path, error.value());
-    auto [status, copy] = File::open(path, O_RDONLY);
-    if (status.ok()) status = copy.sync();
-    if (status.ok()) status = sync_directory(path.parent_path());
-    if (!status.ok()) return status;
-    file = std::move(copy);
-    spdlog::warn(
-        "Another program deleted {}, which holds data, and it has been put back; stop that "
-        "program.",
-        path.string());
+Status KeptFiles::mend(Findings& findings) {
+  for (int attempts = 0;; attempts++) {
+    Status status;
+    {
+      const std::lock_guard lock(mutex_);
+      // One that is put back may free the room that another lacks.
+      for (auto& [path, kept] : files_) {
+        Status own = mend_one(path, kept, findings);
+        if (own.ok()) continue;
+        if (own.code != Status::kNoRoom && !own.is_missing) return own;
+        status = std::move(own);
+      }
+    }
+    if (status.ok()) return status;
+    if (!wait_after(status, attempts)) return {Status::kFatal, status.sentence, /*may_pass=*/true};
   }
-  return {};
+}
+
+Status KeptFiles::mend_one(const Path& path, Kept& kept, Findings& findings) {
+  struct stat named {};
+  if (::stat(path.c_str(), &named) == 0 && named.st_ino == kept.inode &&
+      named.st_size >= kept.bytes) {
+    kept.bytes = named.st_size;
+    return {};
+  }
+  findings.has_changed = true;
+  if (Status status = put_back_if_lost(kept.file, path).status; !status.ok()) return status;
+  auto [status, found] = open(path);
+  if (status.ok() && found.bytes < kept.bytes) {
+    findings.has_lost_bytes = true;
+    found.bytes = kept.bytes;
+    status = found.file.allocate(kept.bytes);
+    if (status.ok()) status = found.file.truncate(kept.bytes);
+    if (status.ok()) status = found.file.sync();
+  }
+  if (status.ok()) kept = std::move(found);
+  return status;
+}
+
+Status KeptFiles::repeat_while_missing(const Path& folder, absl::FunctionRef<Status()> work) {
+  for (int attempts = 0;; attempts++) {
+    Status status = work();
+    if (!status.is_missing || !wait_after(status, attempts)) return status;
+    ensure_folder(folder);
+  }
+}
+
+bool KeptFiles::wait_after(const Status& failure, int attempts) const {
+  if (!waits_) return false;
+  if (attempts % kAttemptsPerWarning == 1) {
+    spdlog::warn(
+        "{}. Another program has removed files that hold data. Do not stop this server until it "
+        "has put them back, for which it needs its data directory, and room on that disk.",
+        failure.sentence.substr(0, failure.sentence.rfind(';')));
+  }
+  std::this_thread::sleep_for(kRetryInterval);
+  return true;
 }
 
 }  // namespace roamtree::store

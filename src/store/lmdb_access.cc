@@ -246,9 +246,6 @@ bool Transaction::attempt(absl::FunctionRef<int()> call) {
 
 Status lmdb_status(int error, std::string_view verb, const Path& path) {
   if (error == 0) return {};
-  // LMDB reports a short write as EIO. The log may have freed a little space since.
-  constexpr uint64_t kNearlyNothing = 1 << 20;
-  if (error == EIO && space_at(path.parent_path()).free_bytes < kNearlyNothing) error = ENOSPC;
   if (error > 0) return cannot(verb, path, error);
   return {Status::kDamaged, fmt::format("{} is damaged: {}.", path.string(), mdb_strerror(error))};
 }

@@ -75,7 +75,7 @@ class Audit {
   using ReadAt = absl::FunctionRef<bool(uint64_t offset, size_t size, std::string& bytes)>;
 
   // `read_at` must outlive this.
-  Audit(const File& file, ReadAt read_at) : read_at_(read_at), file_bytes_(file.size()) {}
+  Audit(const File& file, ReadAt read_at) : read_at_(read_at), file_bytes_(file.readable_bytes()) {}
 
   std::string_view of_everything(VisitEntry visit) {
     if (const std::string_view flaw = check_bookkeeping(); !flaw.empty()) return flaw;

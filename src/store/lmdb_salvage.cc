@@ -43,7 +43,7 @@ uint64_t page_bytes_of(const File& file) {
     return *std::ranges::max_element(pages_by_size, {}, [](auto each) { return each.second; });
   };
   std::string bytes;
-  const uint64_t most_pages = file.size() / kMinPageBytes;
+  const uint64_t most_pages = file.readable_bytes() / kMinPageBytes;
   for (PageNumber number = 1; number < most_pages && best().second < kEnoughPages; ++number) {
     for (uint64_t size = kMinPageBytes; size <= kMaxPageBytes; size *= 2) {
       if (!file.read(number * size, sizeof(PageHeader), bytes).ok()) continue;
@@ -59,14 +59,16 @@ uint64_t page_bytes_of(const File& file) {
 // The file as one of its two meta pages describes it.
 class Snapshot {
  public:
-  Snapshot(const File& file, PageNumber meta_page) : file_(file), seen_(file.size() / page_bytes_) {
+  Snapshot(const File& file, PageNumber meta_page)
+      : file_(file), seen_(file.readable_bytes() / page_bytes_) {
     std::string bytes;
     if (!file_.read(meta_page * page_bytes_, sizeof(Meta), bytes).ok()) return;
     meta_ = tree::load<Meta>(bytes.data());
     read_free_list();
   }
 
-  Snapshot(const File& file, const Tree& free) : file_(file), seen_(file.size() / page_bytes_) {
+  Snapshot(const File& file, const Tree& free)
+      : file_(file), seen_(file.readable_bytes() / page_bytes_) {
     meta_.free = free;
     meta_.last_page = kNoPage;
     read_free_list();
@@ -115,7 +117,7 @@ class Snapshot {
     std::string_view key = entry.key;
     uint64_t commit = 0;
     uint64_t count = 0;
-    bool sound = take(key, commit) && entry.size <= file_.size() &&
+    bool sound = take(key, commit) && entry.size <= file_.readable_bytes() &&
                  file_.read(entry.offset, entry.size, bytes).ok();
     std::string_view pages = bytes;
     sound = sound && take(pages, count);
@@ -208,7 +210,7 @@ std::vector<uint64_t> guess_free_lists(const File& file) {
   std::multimap<uint64_t, PageNumber, std::greater<>> leaves_by_commit;
   std::multimap<PageNumber, PageNumber> branches_by_last_child;
   std::string page;
-  for (PageNumber number = kMetaPages; number < file.size() / page_bytes; ++number) {
+  for (PageNumber number = kMetaPages; number < file.readable_bytes() / page_bytes; ++number) {
     if (!file.read(number * page_bytes, page_bytes, page).ok()) continue;
     const auto header = tree::load<PageHeader>(page.data());
     const bool is_leaf = header.kind == Kind::kLeaf;

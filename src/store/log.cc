@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include <spdlog/spdlog.h>
+
 #include "base/check.h"
 #include "base/probes.h"
 #include "store/bytes.h"
@@ -53,6 +55,12 @@ void Log::release_before(LogPosition oldest) {
   RT_CHECK(oldest <= gathering_at_);
   released_ = std::max(released_, oldest);
   if (gathering_.empty()) safely_released_ = released_;
+  if (must_state_release() && !is_writing() && !failed_) write_batch();
+}
+
+// Everything waits for this, so an empty batch is sent if there is no other.
+bool Log::must_state_release() const {
+  return in_flight_release_ < lost_before_ && released_ >= lost_before_;
 }
 
 void Log::write_batch() {
@@ -90,16 +98,28 @@ void Log::retry() {
   if (std::exchange(is_batch_refused_, false)) send_batch(std::exchange(in_flight_blocks_, {}));
 }
 
+void Log::give_room_back() {
+  constexpr size_t kSegmentsKept = 1;
+  // Until a batch is durable, a free file may be the only sign that something was lost.
+  if (has_written_ && !failed_) segments_.trim_free(kSegmentsKept);
+}
+
 void Log::batch_written(const Status& status) {
   std::string().swap(in_flight_blocks_);
-  if (!status.ok()) return fail(status);
+  if (status.code == Status::kDamaged) {
+    spdlog::warn("{} Their records are being written again; stop that program.", status.sentence);
+    lost_before_ = gathering_at_;
+  } else if (!status.ok()) {
+    return fail(status);
+  }
   if (failed_) return;
-  durable_ = gathering_at_;
+  if (in_flight_release_ >= lost_before_) durable_ = gathering_at_;
   durable_checksum_ = last_checksum_;
   in_flight_bytes_ = 0;
+  has_written_ = true;
   // Only now that the release is on the disk can recovery tell a reused segment from a lost one.
   segments_.release_before(raw(in_flight_release_));
-  if (flush_wanted_) write_batch();
+  if (flush_wanted_ || must_state_release()) write_batch();
   synced_(status);
 }
 

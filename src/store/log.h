@@ -7,6 +7,10 @@
 // A batch for which the disk has no room stays in flight, as on a disk that hangs, until a `retry`
 // finds some.
 //
+// If another program cuts files short, the records in them are *lost*. Nothing more counts as
+// durable until the caller has appended them again and released the old ones, and that is on the
+// disk.
+//
 // Every call is made on the loop's thread, and only `recover` blocks.
 #pragma once
 
@@ -63,6 +67,8 @@ class Log {
   // While this is true, call `retry` from time to time.
   bool lacks_room() const { return is_batch_refused_ || segments_.lacks_room(); }
   void retry();
+  // Deletes most of the files that are kept for reuse, since something else needs their room.
+  void give_room_back();
   // How much more can be appended if the file system gives the log nothing more.
   uint64_t room_bytes() const { return segments_.room_bytes(raw(gathering_at_)); }
 
@@ -71,6 +77,8 @@ class Log {
   // Every record with a position *below* this is durable.
   LogPosition durable() const { return durable_; }
   bool is_durable(LogPosition record) const { return record < durable_; }
+  // Records below this position may have been lost.
+  LogPosition lost_before() const { return lost_before_; }
   // Each names the whole history of the log: as far as it is durable, and with the batch in flight.
   uint64_t durable_checksum() const { return durable_checksum_; }
   uint64_t last_checksum() const { return last_checksum_; }
@@ -88,6 +96,7 @@ class Log {
   uint64_t backlog_bytes() const { return gathering_.size() + in_flight_bytes_; }
 
  private:
+  bool must_state_release() const;
   void write_batch();
   void send_batch(std::string blocks);
   void batch_written(const Status& status);
@@ -101,6 +110,7 @@ class Log {
   std::string gathering_;
   LogPosition gathering_at_{};
   LogPosition durable_{};
+  LogPosition lost_before_{};
   LogPosition released_{};
   // The part of `released_` that depends on no record which is still gathering.
   LogPosition safely_released_{};
@@ -114,6 +124,7 @@ class Log {
   bool is_batch_refused_ = false;
   bool flush_wanted_ = false;
   bool failed_ = false;
+  bool has_written_ = false;
   Lifetime lifetime_;
 };
 

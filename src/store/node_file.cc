@@ -74,7 +74,9 @@ Result<Checkpoint> NodeFile::open() {
   const Status checked = with_retries([&] { return try_to_open(opened.value, saved, entries); });
   if (!checked.ok()) return fail(checked);
 
-  const int error = lmdb_.open(path_, std::max(settings_.first_map_bytes, 2 * file.size()));
+  const Result<uint64_t> size = file.size();
+  if (!size.ok()) return fail(size.status);
+  const int error = lmdb_.open(path_, std::max(settings_.first_map_bytes, 2 * size.value));
   if (error != 0) return fail(lmdb_status(error, "open", path_));
   // An error here is left for reads to find.
   Transaction transaction(lmdb_, Transaction::kRead);

@@ -62,6 +62,8 @@ class NodeFile : public std::enable_shared_from_this<NodeFile> {
   Result<Checkpoint> commit_if_room(const Changes& changes, bool with_spare_record);
   // Only between commits, on the thread that makes them.
   Result<std::shared_ptr<Copy>> begin_copy();
+  // Its descriptor is negative unless the file has been opened.
+  const File& file() const { return lmdb_.file(); }
   // The unused room that is worth giving back, unless commits need it. Never blocks.
   uint64_t excess_bytes(bool is_short) const;
   // As in NodeStore. Only between commits, on the thread that makes them.

@@ -37,8 +37,7 @@ Result<ScrubStep> NodeFile::scrub(size_t bytes, bool with_spare_record) {
   if (const std::lock_guard lock(mutex_); !failure_.ok()) return failure_;
   const Result<File> opened = File::open(path_, O_RDONLY | O_DIRECT);
   // Such a failure says nothing about the file's bytes, and the step can wait.
-  if (opened.status.may_pass) return ScrubStep{.obstacle = opened.status.sentence};
-  if (!opened.ok()) return fail(damaged("it can no longer be opened"));
+  if (!opened.ok()) return ScrubStep{.obstacle = opened.status.sentence};
 
   if (scrubbed_through_ >= scrub_until_) {
     // A store that nobody writes to would otherwise be read whole at every start.

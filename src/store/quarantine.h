@@ -43,6 +43,8 @@ class DamagedStore {
   // Not ok once reads have failed that may succeed later, here or in `read`. What seems to be lost
   // may then be there, and the store must be opened again.
   mutable Status read_error;
+  // The room that the store's file takes on the disk.
+  uint64_t disk_bytes = 0;
   // Each of these two is empty if it is damaged too.
   std::string note;
   std::optional<Checkpoint> checkpoint;
@@ -72,7 +74,7 @@ class Quarantine {
   virtual Result<std::vector<QuarantineId>> list() = 0;
   // Durably moves the group's store, whose NodeStore has been destroyed, into the quarantine,
   // replacing any store with that ID. The note is durable first. An open_store may follow at once,
-  // and finds an empty store.
+  // and finds an empty store. This and the next may return kNoRoom.
   virtual void add(QuarantineId id, std::string note, Done<Status> done) = 0;
   // Durably stores a note with no store beside it, under an ID that is not in use.
   virtual void add_note(QuarantineId id, std::string note, Done<Status> done) = 0;

@@ -35,6 +35,7 @@ class DamagedFile final : public DamagedStore {
     status = opened.status;
     if (!opened.ok()) return;
     file_ = std::move(opened.value);
+    disk_bytes = file_.stored_bytes();
     // With reading ahead, one bad sector could fail the reads of its neighbours.
     ::posix_fadvise(file_.descriptor(), 0, 0, POSIX_FADV_RANDOM);
     file_.note_failed_reads_in(unreadable_);
@@ -264,9 +265,11 @@ void QuarantineFolder::add_note(QuarantineId id, std::string note, Done<Status> 
 }
 
 Status QuarantineFolder::write_note(QuarantineId id, std::string_view note) const {
-  if (Status status = ensure_folder(folder_); !status.ok()) return status;
+  // The next attempt begins another draft, so even a failed sync of this one does no harm.
+  if (Status status = ensure_folder(folder_); !status.ok()) return waiting_for_room(status);
   auto [status, draft] = write_file(path_of(id, ".draft"), seal(note));
   if (status.ok()) status = draft.sync();
+  status = waiting_for_room(status);
   return status.ok() ? rename_file(path_of(id, ".draft"), path_of(id, kNoteSuffix)) : status;
 }
 

@@ -63,7 +63,11 @@ void Segments::release_before(uint64_t position) {
   }
   // A batch is durable by now, so the log itself says whatever these files showed to be lost.
   for (const FileId file : std::exchange(to_set_aside_, {})) files_.set_aside(file, reporter());
-  while (free_.size() > settings_.max_free_segments) {
+  trim_free(settings_.max_free_segments);
+}
+
+void Segments::trim_free(size_t most) {
+  while (free_.size() > most) {
     RT_REACHED("bound: free log segments");
     const auto smallest = std::ranges::min_element(free_, {}, &Segment::file_bytes);
     files_.remove(smallest->file, reporter());

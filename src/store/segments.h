@@ -58,6 +58,8 @@ class Segments {
   uint64_t room_bytes(uint64_t position) const;
   // Frees the segments that lie wholly below `position`.
   void release_before(uint64_t position);
+  // Deletes the smallest free segments, until there are no more than `most`.
+  void trim_free(size_t most);
 
  private:
   void add_free(const Segment& segment);

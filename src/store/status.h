@@ -31,6 +31,8 @@ struct Status {
   bool may_pass = false;
   // With kFatal or kNoRoom: the disk had no room.
   bool lacks_room = false;
+  // With kFatal: a file or a folder was not there.
+  bool is_missing = false;
 
   bool ok() const { return code == kOk; }
 };

@@ -10,6 +10,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "store/kept_files.h"
 #include "store/node_file.h"
 #include "store/node_file_copy.h"
 #include "store/scratch_file.h"
@@ -80,15 +81,40 @@ class ThreadedStores::Slot {
     checkpoint.status = rename_file(draft_path_, path_);
     // Nobody knows which file has the name now, so this is more than a copy without room.
     checkpoint.status.lacks_room = false;
-    if (checkpoint.ok()) replace(draft.shared_from_this());
+    replace(draft.shared_from_this());
     return checkpoint;
   }
 
-  // If this fails, the next draft or the next start tries again.
+  // The same changes may be committed twice, so one that must wait for its file's name is repeated.
   Result<Checkpoint> commit(const Changes& changes) {
-    return file()->commit_if_room(changes, stores_.keeps_spare_records());
+    Result<Checkpoint> committed = file()->commit_if_room(changes, stores_.keeps_spare_records());
+    if (committed.ok()) committed.status = keep_named();
+    return committed;
   }
 
+  Result<ScrubStep> scrub(size_t bytes) {
+    if (Status named = keep_named(); !named.ok()) return ScrubStep{.obstacle = named.sentence};
+    return file()->scrub(bytes, stores_.keeps_spare_records());
+  }
+
+  // Carries on in a copy of the file, if that has lost its name (store/kept_files.h).
+  Status keep_named() {
+    // Only this strand changes `file_`.
+    if (file_ == nullptr || file_->file().descriptor() < 0) return {};
+    const Result<bool> is_copied = put_back_if_lost(file_->file(), path_);
+    if (!is_copied.value) return is_copied.status;
+    auto copy = std::make_shared<NodeFile>(path_, settings_, &stores_.saves_fingerprints_);
+    Status status = copy->open().status;
+    if (status.ok() || status.code == Status::kDamaged) {
+      replace(std::move(copy));
+    } else {
+      remove_file(path_);
+      status.code = Status::kNoRoom;
+    }
+    return status;
+  }
+
+  // If this fails, the next draft or the next start tries again.
   void discard_draft() const { remove_file(draft_path_); }
 
  private:
@@ -163,8 +189,7 @@ class ThreadedStores::Writer final : public CopyWriter {
       if (!nodes.ok()) return nodes.status;
       const Status status = spare_the_store(draft->file->commit(nodes.value)).status;
       if (status.code != Status::kFatal) return status;
-      // Nothing depends on a draft, and under a quota LMDB reports a lack of room as any other
-      // error.
+      // Nothing depends on a draft.
       return Status{
           Status::kAbandoned,
           fmt::format("A copy cannot be written in {}; check the disk, and that it has room.",
@@ -263,7 +288,7 @@ class ThreadedStores::Store final : public NodeStore {
   }
 
   ~Store() override {
-    write([closing = std::move(slot_)] {});
+    write([closing = std::move(slot_)] { closing->keep_named(); });
   }
 
   void read(std::vector<NodeId> ids, Done<Result<std::vector<tree::NodeRef>>> done) override {
@@ -276,10 +301,7 @@ class ThreadedStores::Store final : public NodeStore {
   bool was_read_whole_at_open() const override { return slot_->file()->was_read_whole_at_open(); }
 
   void scrub(size_t bytes, Done<Result<ScrubStep>> done) override {
-    auto work = [slot = slot_, &stores = stores_, bytes] {
-      return slot->file()->scrub(bytes, stores.keeps_spare_records());
-    };
-    write(make_task(std::move(work), std::move(done)));
+    write(make_task([slot = slot_, bytes] { return slot->scrub(bytes); }, std::move(done)));
   }
 
   void checkpoint(Changes changes, Done<Result<Checkpoint>> done) override {
@@ -299,9 +321,11 @@ class ThreadedStores::Store final : public NodeStore {
     return std::make_unique<FileSpool>(stores_, group_);
   }
 
+  // This is called each second, and so is also when a lost name is soonest noticed.
   void release_unused(bool is_short) override {
-    if (!slot_->has_much_unused(is_short) || std::exchange(is_releasing_, true)) return;
+    if (std::exchange(is_releasing_, true)) return;
     auto work = [slot = slot_, &stores = stores_, is_short] {
+      if (!slot->keep_named().ok() || !slot->has_much_unused(is_short)) return Status{};
       return slot->file()->release_unused(is_short, stores.keeps_spare_records());
     };
     write(make_task(std::move(work), [this](const Status& /*final*/) { is_releasing_ = false; }));

@@ -11,12 +11,13 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <cstdlib>
 #include <functional>
+#include <system_error>
 #include <utility>
 #include <vector>
 
-#include "base/check.h"
 #include "store/bytes.h"
 
 namespace roamtree::store {
@@ -115,7 +116,10 @@ void TokenFile::save(std::string_view bytes) {
   put_sized(contents, seal(bytes));
   if (::pwrite(descriptor_, contents.data(), contents.size(), 0) == std::ssize(contents)) return;
   // The last token must not stay, since it would vouch for a copy of the disk as it was then.
-  RT_CHECK(::ftruncate(descriptor_, 0) == 0);
+  // If it cannot be emptied, the server must not write anything more.
+  if (::ftruncate(descriptor_, 0) != 0) {
+    throw std::system_error(errno, std::generic_category(), "a failure to save the restart token");
+  }
 }
 
 }  // namespace roamtree::store

@@ -4,6 +4,7 @@
 
 #include "base/bound.h"
 #include "base/check.h"
+#include "tree/repack.h"
 #include "tree/reshape.h"
 #include "tree/rows.h"
 #include "tree/seams.h"
@@ -215,6 +216,11 @@ bool Edit::erase(Branch& branch, std::string_view key) {
   --row_change_;
   return install_shrunken(nodes_, branch, path,
                           write_change(nodes_, *leaf, {.index = index, .removes = true}));
+}
+
+bool Edit::repack(Branch& branch, const KeyRange& range) {
+  nodes_.release_replaced();
+  return tree::repack(nodes_, branch, range);
 }
 
 bool Edit::change_in_place(const Branch& branch, const Node& leaf, const Splice& change) {

@@ -102,6 +102,8 @@ class Edit final : public NodeSource {
   [[nodiscard]] bool erase_range(Branch& branch, const KeyRange& range, uint64_t now_ms);
   // The same, but it reads only the leaves at the ends, and neither counts nor notes the rows.
   [[nodiscard]] bool drop_range(Branch& branch, const KeyRange& range);
+  // As in tree/repack.h. The range must begin in the branch. No row changes.
+  [[nodiscard]] bool repack(Branch& branch, const KeyRange& range);
   // Whether so much has been written that further erasures should be left to another edit.
   bool has_erased_enough() const;
 

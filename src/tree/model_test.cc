@@ -7,6 +7,7 @@
 
 #include "base/random.h"
 #include "tree/inspect.h"
+#include "tree/repack.h"
 #include "tree/testing.h"
 
 namespace roamtree::tree {
@@ -64,6 +65,7 @@ class Model : public testing::TestWithParam<Shape> {
       while (random_.chance(0.3));
       const int64_t row_change = apply(operations);
       ASSERT_EQ(row_change, std::ssize(records_) + dropped_rows_ - rows_before);
+      if (repacks_ && step % 20 == 0) repack();
       if (step % 10 == 0) check_everything();
     }
   }
@@ -76,7 +78,19 @@ class Model : public testing::TestWithParam<Shape> {
               0);
   }
 
+  bool repacks_ = false;
+
  private:
+  void repack() {
+    const std::string key = draw_key();
+    const auto operation = [=](Edit& edit, Branches& branches) {
+      Branch& branch = *owner(branches, key);
+      const std::optional<KeyRange> run = run_from(edit, branch, key);
+      return run && edit.repack(branch, *run);
+    };
+    EXPECT_EQ(apply({operation}), 0);
+  }
+
   std::string draw_key() {
     std::string key;
     if (random_.chance(GetParam().large)) key.assign(random_.chance(0.5) ? 2100 : 300, 'b');
@@ -282,6 +296,11 @@ class Model : public testing::TestWithParam<Shape> {
 };
 
 // --gtest_shuffle --gtest_repeat=N tries other seeds.
+TEST_P(Model, RepackingChangesNoRow) {
+  repacks_ = true;
+  run(7);
+}
+
 TEST_P(Model, AgreesWithAMap) {
   const bool shuffled = GTEST_FLAG_GET(shuffle);
   run(shuffled ? testing::UnitTest::GetInstance()->random_seed() : 1);

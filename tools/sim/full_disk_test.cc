@@ -1,5 +1,6 @@
 // A full disk must not spread (replica/disk_room.h).
 #include "base/known_issue.h"
+#include "sim/atomic_story.h"
 #include "sim/damage_story.h"
 
 namespace roamtree::sim {
@@ -128,22 +129,95 @@ TEST_F(FullDisks, OneThatHoldsNoRoomWaitsWhileTheOthersServe) {
   expect_every_row();
 }
 
-TEST_F(FullDisks, KnownIssueThatHaveUsedUpTheRoomTheyHoldStillServeReads) {
-  // Each is erased by an entry of its own.
-  for (int hold = 0; hold < 5000; hold++) {
-    ASSERT_TRUE(alice.put(fmt::format("m{:04}", hold), "held", {.ttl = 2min + hold * 20ms}).ok());
+// Each hold ends at a time of its own, while only the room that is kept for reads is left.
+class HoldsOnFullDisks : public FullDisks {
+ protected:
+  static constexpr int kHolds = 5000;
+
+  static std::string key_of(int hold) { return fmt::format("m{:04}", hold); }
+
+  void let_one_end_every(Duration interval) {
+    for (int hold = 0; hold < kHolds; hold++) {
+      const auto ttl = duration_cast<std::chrono::milliseconds>(2min + hold * interval);
+      ASSERT_TRUE(alice.put(key_of(hold), "held", {.ttl = ttl}).ok());
+      ends.push_back(cluster.now() + ttl);
+    }
+    const std::string large(16'000, 'v');
+    put("k001", large);
+    for (SimulatedServer& server : servers) server.set_disk_behaviour({.capacity_bytes = 100});
+    for (int count = 0; count < 5000 && alice.put("k001", large).ok();) count++;
   }
-  const std::string large(16'000, 'v');
-  put("k001", large);
-  for (SimulatedServer& server : servers) server.set_disk_behaviour({.capacity_bytes = 100});
-  for (int count = 0; count < 5000 && alice.put("k001", large).ok();) count++;
+
+  void TearDown() override {
+    for (SimulatedServer& server : servers) server.set_disk_behaviour({});
+    cluster.wait(10s);
+    put("k001", "new");
+    cluster.wait(std::max<Duration>(ends.back() + 10s - cluster.now(), 0s));
+    expect_every_row();
+  }
+
+  std::vector<Instant> ends;
+};
+
+TEST_F(HoldsOnFullDisks, DoNotUseUpTheRoomByEnding) {
+  let_one_end_every(20ms);
   cluster.wait(5min);
-  const bool is_read = alice.get("m4999").outcome == Outcome::kNo;
+  const Result read = alice.get("m4999");
+  EXPECT_EQ(read.outcome, Outcome::kNo) << read.message;
+}
+
+TEST_F(HoldsOnFullDisks, KnownIssueCanEachBeReadAsItEnds) {
+  let_one_end_every(200ms);
+  int read = 0;
+  for (; read < kHolds; read++) {
+    cluster.wait(std::max<Duration>(ends[read] + 150ms - cluster.now(), 0s));
+    if (alice.get(key_of(read)).outcome > Outcome::kNo) break;
+  }
+  EXPECT_KNOWN_ISSUE("disks-filled-by-another-program", read == kHolds);
+}
+
+TEST_F(FullDisks, KeepHalfTheReserveForDeletes) {
+  const auto named = [&] { return WriteOptions{.request_id = cluster.new_request_id()}; };
+  const auto leave_free = [&](uint64_t percent) {
+    for (SimulatedServer& server : servers) {
+      server.set_disk_behaviour({.capacity_bytes = bytes_on(server) * 100 / (100 - percent)});
+    }
+    expect_growth_to_be_refused();
+  };
+  fill(100, std::string(1000, 'v'));
+  leave_free(8);
+  const WriteOptions early = named();
+  EXPECT_EQ(alice.insert("k001", "mine", early).outcome, Outcome::kNo);
+
+  leave_free(4);
+  EXPECT_EQ(alice.insert("k001", "mine", named()).outcome, Outcome::kRefused);
+  EXPECT_EQ(alice.put("k001", "mine", named()).outcome, Outcome::kRefused);
+  EXPECT_EQ(alice.erase("absent", named()).outcome, Outcome::kRefused);
+  EXPECT_EQ(alice.insert("k001", "mine", early).outcome, Outcome::kNo);
+  EXPECT_EQ(alice.insert("k001", "mine").outcome, Outcome::kNo);
+  const WriteOptions repeated = named();
+  for (int attempt = 0; attempt < 2; attempt++) EXPECT_TRUE(alice.erase("k002", repeated).ok());
+  rows.erase("k002");
+
   for (SimulatedServer& server : servers) server.set_disk_behaviour({});
-  cluster.wait(10s);
-  put("k001", "new");
+  put("new", "value");
   expect_every_row();
-  EXPECT_KNOWN_ISSUE("disks-filled-by-another-program", is_read);
+}
+
+TEST_F(AtomicStory, APinnedKeyIsReadOnFullDisks) {
+  Trap& resolutions = cluster.intercept(is_resolving);
+  const std::string large(16'000, 'v');
+  ASSERT_TRUE(run({S::put("a", "new"), S::put("p", "new")}).ok());
+  ASSERT_TRUE(alice.put("z", large).ok());
+  for (SimulatedServer& server : cluster.servers()) {
+    server.set_disk_behaviour({.capacity_bytes = 100, .held_log_bytes = 8 << 20});
+  }
+  Result last;
+  for (int count = 0; count < 5000 && (last = alice.put("z", large)).ok();) count++;
+  ASSERT_THAT(last.message, testing::HasSubstr("Only reads"));
+  resolutions.disarm();
+  EXPECT_EQ(get("p"), "new");
+  for (SimulatedServer& server : cluster.servers()) server.set_disk_behaviour({});
 }
 
 // Such a server cannot save the directory that names the newcomers.
@@ -156,6 +230,82 @@ TEST_F(FullDisks, OneThatLeadsCanBeDrained) {
   EXPECT_EQ(cluster.drain(full), "");
   cluster.wait(1s);
   EXPECT_THAT(full.drive.stores, testing::IsEmpty());
+}
+
+// The third server has missed so much that it needs a copy, which does not fit beside its store.
+class OldCopyOnAFullDisk : public testing::Test, public Site {
+ protected:
+  OldCopyOnAFullDisk() : Site(short_logs()) {
+    fill(100, std::string(5000, 'a'));
+    old_bytes = bytes_on(late);
+    late.kill();
+    cluster.wait(3s);
+    fill(100, std::string(5000, 'b'));
+  }
+
+  static ClusterSettings short_logs() {
+    ClusterSettings settings = settings_for(1, 500ms);
+    settings.server.replica.tail_bytes = 1000;
+    settings.server.control_plane.placement.groups_per_server = 1;
+    return settings;
+  }
+
+  void start_with_room_for(uint64_t percent) {
+    late.start();
+    late.set_disk_behaviour({.capacity_bytes = old_bytes * percent / 100});
+    ASSERT_TRUE(cluster.wait_until([&] {
+      return std::ranges::any_of(late.process().replicas().replicas(),
+                                 &replica::Replica::store_lacks_room);
+    }));
+  }
+  bool gives_it_up() {
+    return cluster.wait_until([&] { return bytes_on(late) < old_bytes * 19 / 20; }, 1min);
+  }
+
+  SimulatedServer& late = servers[2];
+  uint64_t old_bytes = 0;
+};
+
+TEST_F(OldCopyOnAFullDisk, MakesWayAndIsReplacedDespiteARestart) {
+  start_with_room_for(108);
+  EXPECT_TRUE(gives_it_up());
+  late.kill();
+  late.start();
+  expect_every_row();
+}
+
+TEST_F(OldCopyOnAFullDisk, IsKeptUntilAMajorityIsKnownToBeSound) {
+  const std::string silent = servers[&cluster.home_of("k001") == &servers[0] ? 1 : 0].address();
+  Trap& reports = cluster.intercept([&](const Message& message) {
+    return message.from == silent && message.control().has_server_status();
+  });
+  start_with_room_for(108);
+  EXPECT_FALSE(gives_it_up());
+  reports.disarm();
+  expect_every_row();
+}
+
+TEST_F(OldCopyOnAFullDisk, IsKeptUntilTheNewOneWouldFit) {
+  fill(100, std::string(15'000, 'c'));
+  start_with_room_for(108);
+  EXPECT_FALSE(gives_it_up());
+  while (rows.size() > 10) ASSERT_TRUE(alice.erase(rows.extract(rows.begin()).key()).ok());
+  expect_every_row();
+}
+
+TEST_F(FullDisks, OfTwoFollowersDoNotGiveUpTheirCopiesOnEachOthersWord) {
+  fill(100, std::string(500, 'v'));
+  std::map<const SimulatedServer*, uint64_t> bytes_before;
+  for (SimulatedServer& server : servers) {
+    if (&server == &cluster.home_of("k001")) continue;
+    server.set_disk_behaviour({.capacity_bytes = bytes_before[&server] = bytes_on(server)});
+  }
+  while (rows.size() > 1) ASSERT_TRUE(alice.erase(rows.extract(rows.begin()).key()).ok());
+  const auto has_shrunk = [](const auto& each) { return bytes_on(*each.first) < each.second; };
+  EXPECT_FALSE(
+      cluster.wait_until([&] { return std::ranges::any_of(bytes_before, has_shrunk); }, 20s));
+  for (SimulatedServer& server : servers) server.set_disk_behaviour({});
+  expect_every_row();
 }
 
 TEST_F(FullDisks, AreStillAnOutageAfterRestarts) {

@@ -73,7 +73,9 @@ class SimulatedLogFiles final : public LogFiles {
       Result<uint64_t> reserved = size;
       reserved.status = device_.commit_if_room(extend);
       uint64_t& held = device_.behaviour.held_log_bytes;
-      if (reserved.status.code == Status::kNoRoom && held >= size) {
+      if (reserved.status.code == Status::kNoRoom && held > 0) {
+        // As on a real disk, all the room that is said to be held can be used.
+        reserved.value = size = std::min(size, held);
         held -= size;
         extend();
         reserved.status = {};

@@ -1,0 +1,53 @@
+// Rows that are erased evenly free their pages (home/repacker.h).
+#include "home/group_state_machine.h"
+#include "sim/damage_story.h"
+
+namespace roamtree::sim {
+namespace {
+
+class ThinnedLeaves : public testing::TestWithParam<bool>, public Site {
+ protected:
+  ThinnedLeaves() : Site(few_groups()) {}
+
+  static ClusterSettings few_groups() {
+    ClusterSettings settings;
+    settings.server.control_plane.placement.groups_per_server = 1;
+    return settings;
+  }
+
+  uint64_t pages() {
+    uint64_t total = 0;
+    for (const replica::Replica* replica : servers[0].process().replicas().replicas()) {
+      total += home::group_of(*replica).pages();
+    }
+    return total;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(WithARestartOrNone, ThinnedLeaves, testing::Bool());
+
+TEST_P(ThinnedLeaves, ArePackedIntoFewer) {
+  std::vector<Row> loaded;
+  for (int row = 0; row < 6000; row++) {
+    const std::string key = fmt::format("row/{:07}", row);
+    loaded.push_back({key, rows[key] = std::string(750, 'v')});
+  }
+  ASSERT_TRUE(alice.load(loaded).ok());
+  cluster.wait(30s);
+  const uint64_t before = pages();
+  for (size_t row = 0; row < loaded.size(); row++) {
+    if (row % 5 >= 2) continue;
+    ASSERT_TRUE(alice.erase(loaded[row].key).ok());
+    rows.erase(loaded[row].key);
+  }
+  if (GetParam()) {
+    kill_all();
+    start_all();
+  }
+  cluster.wait(1min);
+  EXPECT_LT(pages(), before * 7 / 10);
+  expect_every_row();
+}
+
+}  // namespace
+}  // namespace roamtree::sim
