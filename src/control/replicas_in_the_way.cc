@@ -86,7 +86,10 @@ std::optional<ReplicasInTheWay::Candidate> ReplicasInTheWay::examine(
     candidate.quarantined.push_back(id);
     candidate.freed_bytes += copy.disk_bytes;
   }
-  if (candidate.freed_bytes == 0) return std::nullopt;
+  // If only the log lacks room, a new copy of the same size would gain nothing.
+  if ((replica.store_lacks_room() ? candidate.freed_bytes : candidate.gain_bytes()) == 0) {
+    return std::nullopt;
+  }
   return candidate;
 }
 
