@@ -7,6 +7,12 @@
 #include "raft/entries.h"
 
 namespace roamtree::raft {
+namespace {
+
+// A grant that is later than this tells of a pause, and not of a distance.
+constexpr Duration kLongestRoundTrip = 3s;
+
+}  // namespace
 
 bool Candidate::is_eligible(const State& state) {
   const Membership& membership = state.log.membership();
@@ -44,7 +50,13 @@ bool Candidate::stands_before(PeerId rival, LogPosition rivals_last) const {
 }
 
 void Candidate::receive(PeerId from, const pb::RaftMessage::VoteReply& reply) {
+  state_.silences.end(from);
   if (!reply.granted() || !state_.log.membership().is_voter(from)) return;
+  for (const auto& [nonce, closed_at] : timed_out_) {
+    const Duration lateness = state_.now - closed_at;
+    if (nonce == reply.nonce() && lateness < kLongestRoundTrip)
+      lateness_ = std::max(lateness_, lateness);
+  }
   for (std::optional<Ballot>* ballot : {&pre_vote_, &vote_}) {
     if (!*ballot || (*ballot)->nonce != reply.nonce()) continue;
     std::vector<PeerId>& granted = (*ballot)->granted;
@@ -67,11 +79,15 @@ void Candidate::saw_rival(PeerId rival, LogPosition rivals_last) {
 
 void Candidate::poll() {
   if (state_.now >= give_up_at_) {
+    std::erase_if(timed_out_,
+                  [&](const auto& each) { return state_.now - each.second >= kLongestRoundTrip; });
+    const std::optional<Ballot>& last = pre_vote_ ? pre_vote_ : vote_;
+    if (last) timed_out_.emplace_back(last->nonce, state_.now);
     pre_vote_ = open_ballot();
     rounds_++;
     leader_silence_ = {};
     ask_at_ = state_.now;
-    give_up_at_ = state_.now + state_.draw_election_timeout();
+    give_up_at_ = end_of_round();
   }
   if (pre_vote_ && has_quorum(*pre_vote_) && !has_won()) begin_vote();
 
@@ -79,7 +95,7 @@ void Candidate::poll() {
     awaits_disk_ = false;
     vote_->granted.push_back(state_.self);
     ask_at_ = state_.now;
-    give_up_at_ = state_.now + state_.draw_election_timeout();
+    give_up_at_ = end_of_round();
   }
   // Asking again covers lost messages, and voters whose promise to the old leader has just ended.
   if (state_.now >= ask_at_) {
@@ -110,6 +126,7 @@ bool Candidate::has_quorum(const Ballot& ballot) const {
 void Candidate::canvass(const Ballot& ballot, bool pre_vote) {
   for (PeerId voter : state_.log.membership().voters) {
     if (std::ranges::count(ballot.granted, voter) > 0) continue;
+    state_.silences.called(voter, state_.settings.heartbeat / 2);
     pb::RaftMessage::VoteRequest& request = *state_.send(voter).mutable_vote_request();
     *request.mutable_last() = to_proto(state_.log.last());
     request.set_pre_vote(pre_vote);

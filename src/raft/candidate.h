@@ -2,10 +2,14 @@
 // nobody, and only then in the vote itself.
 //
 // When a vote times out, the next pre-vote runs beside it. Late votes still count, so a group whose
-// disks take longer than an election timeout still gets a leader.
+// disks take longer than an election timeout still gets a leader. And an answer that comes after
+// its ballot has closed shows that the round trip is too long for the timeout, so later rounds are
+// given that much longer.
 #pragma once
 
+#include <deque>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "raft/state.h"
@@ -40,6 +44,8 @@ class Candidate {
   // would split the vote. That holds only in the first round, since this one may be unable to win.
   bool stands_before(PeerId rival, LogPosition rivals_last) const;
   bool has_won() const { return vote_ && has_quorum(*vote_); }
+  // The longest that a grant has come after its ballot had timed out, which is about a round trip.
+  Duration lateness() const { return lateness_; }
 
  private:
   struct Ballot {
@@ -50,6 +56,7 @@ class Candidate {
 
   Ballot open_ballot();
   void begin_vote();
+  Instant end_of_round() { return state_.now + state_.draw_election_timeout() + lateness_; }
   bool has_quorum(const Ballot& ballot) const;
   void canvass(const Ballot& ballot, bool pre_vote);
 
@@ -57,6 +64,9 @@ class Candidate {
   std::optional<Ballot> pre_vote_;
   std::optional<Ballot> vote_;
   uint64_t rounds_ = 0;
+  // The nonces of the latest pre-votes that timed out, and when they did.
+  std::deque<std::pair<uint64_t, Instant>> timed_out_;
+  Duration lateness_{};
   bool lease_given_up_ = false;
   // Not zero during the pre-vote of a takeover.
   Duration leader_silence_{};

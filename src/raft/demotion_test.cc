@@ -264,5 +264,38 @@ TEST_F(Demotion, AnEmptyReplicaDoesWithoutTheDemotedMemberAndNobodyElse) {
   EXPECT_THAT(raft(B).waiting_for(), ElementsAre(D));
 }
 
+TEST_F(Demotion, IsNotPutOffByChangesOfLeader) {
+  group[C].crash();
+  for (const PeerId successor : {B, A, B, A}) {
+    group.run_for(900ms);
+    ASSERT_TRUE(hand_over(successor));
+  }
+  EXPECT_THAT(raft(A).membership().learners, ElementsAre(C));
+}
+
+TEST_F(Demotion, CountsTheTimeWithoutALeader) {
+  group[C].crash();
+  group.run_for(300ms);
+  group[B].paused = true;
+  group.run_for(3s);
+  group[B].paused = false;
+  group.run_for(1700ms);
+  EXPECT_THAT(raft(A).membership().learners, ElementsAre(C));
+}
+
+TEST_F(Demotion, SparesAMemberThatOnlyTheLastLeaderCouldNotHear) {
+  group.separate(A, C);
+  group.run_for(10s);
+  ASSERT_TRUE(hand_over(B));
+  EXPECT_FALSE(group.run_until([&] { return !raft(B).membership().is_voter(C); }, 5s));
+}
+
+// It would then be of no use if its disk recovered after the leader had died.
+TEST_F(Demotion, SparesOneOfThreeWhoseDiskHangs) {
+  group[C].sync_time = 1h;
+  ASSERT_TRUE(group.commit("precious"));
+  EXPECT_FALSE(group.run_until([&] { return !raft(A).membership().is_voter(C); }, 10s));
+}
+
 }  // namespace
 }  // namespace roamtree::raft::testing

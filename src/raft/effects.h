@@ -75,6 +75,8 @@ struct MemberStatus {
   bool up_to_date = false;
   // The same, but it may be about a second behind, as a distant member always is under load.
   bool keeps_up = false;
+  // The member has recovered, is not stalled, and has answered within two heartbeats. It may lag.
+  bool is_working = false;
   // The paper's matchIndex: the member's disk holds the leader's log up to here.
   Index match{};
 };

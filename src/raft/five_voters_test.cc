@@ -110,5 +110,22 @@ TEST_F(FiveVoters, DoNotLetASixthForgetItsVoteOnTheWordOfAnotherOldDisk) {
   EXPECT_TRUE(is_recovering(F));
 }
 
+TEST_F(FiveVoters, SurviveADeathFiveSecondsAfterTwoDisksHung) {
+  group[D].sync_time = group[E].sync_time = 1h;
+  ASSERT_TRUE(group.commit("precious"));
+  group.run_for(5s);
+  EXPECT_FALSE(group.run_until([&] { return raft(A).membership().demoted.size() != 2; }, 5s));
+  group[A].crash();
+  expect_write_survives();
+}
+
+TEST_F(FiveVoters, KeepTheVoteOfADiskThatIsOnlySlow) {
+  group[E].sync_time = 1s;
+  for (const Instant end = group.now() + 10s; group.now() < end; group.run_for(10ms)) {
+    ASSERT_TRUE(raft(A).propose("load"));
+    ASSERT_TRUE(raft(A).membership().is_voter(E));
+  }
+}
+
 }  // namespace
 }  // namespace roamtree::raft::testing

@@ -9,7 +9,7 @@
 
 namespace roamtree::raft {
 
-Leader::Leader(State& state, const std::vector<PeerId>& hinted)
+Leader::Leader(State& state, const std::vector<PeerId>& hinted, Duration lateness)
     : state_(state),
       hinted_(hinted),
       tracker_(state),
@@ -17,10 +17,13 @@ Leader::Leader(State& state, const std::vector<PeerId>& hinted)
       term_start_(state.log.last_index() + 1),
       stamp_(state.now),
       heartbeat_at_(state.next_heartbeat()),
-      check_quorum_timer_(state.now + state.settings.election_max),
+      // The next round trip may be longer than that one.
+      lateness_(lateness > 0ns ? lateness + state.settings.election_min : 0ns),
+      check_quorum_timer_(state.now + state.settings.election_max + lateness_),
       commit_at_last_heartbeat_(term_start_),
       commit_a_heartbeat_earlier_(term_start_) {
   tracker_.track(state.log.membership(), stamp_);
+  state.silences.end(state.self);
   state.log.append({state.term(), EntryKind::kNoOp});
 }
 
@@ -64,7 +67,7 @@ Leader::Verdict Leader::poll() {
   if (heartbeat) {
     promote_demoted_learner();
     choose_suspect();
-    demote_silent_voter();
+    demote_a_voter();
   }
   send_appends(heartbeat);
   if (transfer_) send_timeout_now_if_caught_up(heartbeat);
@@ -178,8 +181,10 @@ void Leader::renew_lease() {
   const Settings& settings = state_.settings;
   const auto length = duration_cast<Duration>(settings.lease * (1 - settings.drift_margin));
   lease_end_ = acked_at + length;
-  followed_until_ = std::min(state_.now + length, acked_at + settings.election_max);
-  check_quorum_timer_.restart(acked_at + settings.election_max);
+  if (confirmation_time_ < length) lateness_ = {};
+  const Instant leads_until = acked_at + settings.election_max + lateness_;
+  followed_until_ = std::min(state_.now + length, leads_until);
+  check_quorum_timer_.restart(leads_until);
 }
 
 bool Leader::may_serve_reads(Instant now, Index applied) const {
@@ -196,6 +201,8 @@ bool Leader::transfer_to(PeerId successor) {
   const Membership& membership = state_.log.membership();
   if (transfer_ || successor == state_.self || !membership.is_voter(state_.self)) return false;
   if (!membership.is_voter(successor) || !tracker_.is_active(successor)) return false;
+  // The transfer would time out, and cost the group an election.
+  if (lateness_ > 0ns && confirmation_time_ >= state_.settings.transfer_timeout) return false;
   transfer_ = Transfer{successor, state_.now + state_.settings.transfer_timeout};
   return true;
 }
@@ -244,6 +251,7 @@ bool Leader::add_learner(PeerId peer) {
 // promoting it delays no commit, and the group survives no failure until it has that vote back.
 bool Leader::is_promotable(const Progress& learner) const {
   const Membership& membership = state_.log.membership();
+  if (learner.is_stalled() && membership.voters.size() > kFewestVoters) return false;
   const MemberStatus status = status_of(learner, state_.now);
   const bool may_lag = membership.is_demoted(learner.id()) && membership.voters.size() % 2 == 0;
   return may_lag ? status.live && learner.counted_match() > Index{0} : status.keeps_up;
@@ -295,37 +303,45 @@ void Leader::choose_suspect() {
   const PeerId before = std::exchange(suspect_, kNobody);
   std::pair<bool, Duration> worst;
   for (const PeerId voter : membership.voters) {
-    const Progress* other = tracker_.find(voter);
-    if (other == nullptr || other->silence() <= state_.settings.demote_after / 2) continue;
-    const std::pair rank(voter != defended_, other->silence());
+    const Duration silence = state_.silences.of(voter);
+    if (silence <= state_.settings.demote_after / 2) continue;
+    const std::pair rank(voter != defended_, silence);
     if (rank <= worst) continue;
     worst = rank;
     if (membership.voters.size() > kFewestVoters) suspect_ = voter;
   }
   if (suspect_ == kNobody) defended_ = kNobody;
-  if (suspect_ == before) return;
-  suspected_since_ = state_.now;
-  // Whoever acknowledges the trial entry must have been told of the suspect.
-  trial_entry_.reset();
+  if (suspect_ != before) suspected_since_ = state_.now;
 }
 
-void Leader::demote_silent_voter() {
-  Log& log = state_.log;
-  const Progress* silent = tracker_.find(suspect_);
-  if (silent == nullptr || silent->silence() <= state_.settings.demote_after) {
-    trial_entry_.reset();
-    return;
-  }
+PeerId Leader::undefended_suspect() {
+  if (state_.silences.of(suspect_) <= state_.settings.demote_after) return kNobody;
   const auto defends = [&](const Progress& other) {
     return other.defends() == suspect_ && other.id() != suspect_ &&
-           log.membership().is_voter(other.id()) && tracker_.is_active(other.id());
+           state_.log.membership().is_voter(other.id()) && tracker_.is_active(other.id());
   };
-  if (RT_REACHED_IF("raft: a silent voter was defended by another",
-                    std::ranges::any_of(tracker_.all(), defends))) {
-    if (state_.now >= suspected_since_ + state_.settings.demote_after / 2) defended_ = suspect_;
-    trial_entry_.reset();
-    return;
-  }
+  if (std::ranges::none_of(tracker_.all(), defends)) return suspect_;
+  RT_REACHED("raft: a silent voter was defended by another");
+  if (state_.now >= suspected_since_ + state_.settings.demote_after / 2) defended_ = suspect_;
+  return kNobody;
+}
+
+PeerId Leader::stalled_voter() const {
+  const Membership& membership = state_.log.membership();
+  if (membership.voters.size() <= kFewestVoters + 1) return kNobody;
+  const auto stalled = std::ranges::find_if(tracker_.all(), [&](const Progress& other) {
+    return membership.is_voter(other.id()) && other.is_live(state_.now) && other.is_stalled();
+  });
+  return stalled != tracker_.all().end() ? stalled->id() : kNobody;
+}
+
+void Leader::demote_a_voter() {
+  Log& log = state_.log;
+  PeerId voter = undefended_suspect();
+  if (voter == kNobody) voter = stalled_voter();
+  // Whoever acknowledges the trial entry must have been told of the suspect.
+  if (std::exchange(on_trial_, voter) != voter) trial_entry_.reset();
+  if (voter == kNobody) return;
   if (!membership_is_settled()) return;
   // The demotion binds as soon as it is in this log. If another voter answered but had a hung disk,
   // or a long copy to finish, the group would be stuck even once the silent one was back.
@@ -334,8 +350,8 @@ void Leader::demote_silent_voter() {
   trial_entry_.reset();
 
   Membership membership = log.membership();
-  membership.demoted.push_back(silent->id());
-  if (begin_removal(silent->id(), membership)) RT_REACHED("raft: a silent voter was demoted");
+  membership.demoted.push_back(voter);
+  if (begin_removal(voter, membership)) RT_REACHED("raft: a silent voter was demoted");
 }
 
 bool Leader::begin_removal(PeerId voter, Membership membership) {
@@ -374,6 +390,7 @@ void Leader::change_membership(Membership membership) {
   membership.generations.trim(state_.settings.max_former_members, spared);
   membership.claims = state_.claims();
   tracker_.track(membership, stamp_);
+  state_.silences.keep_voters_of(membership);
   state_.log.append({state_.term(), EntryKind::kMembership, serialize(to_proto(membership))});
 }
 
@@ -385,6 +402,8 @@ MemberStatus Leader::status_of(const Progress& other, Instant now) const {
           .up_to_date = live && other.counted_match() >= commit_a_heartbeat_earlier_,
           .keeps_up = live && other.counted_match() >=
                                   std::min(commit_a_mark_earlier_, commit_a_heartbeat_earlier_),
+          .is_working = live && !other.is_recovering() && !other.is_stalled() &&
+                        other.silence() <= 2 * state_.settings.heartbeat,
           .match = other.match()};
 }
 
@@ -397,7 +416,11 @@ std::vector<MemberStatus> Leader::members(Instant now) const {
       // The others can commit without the leader's disk, which may have hung.
       const Index synced = state_.log.synced();
       const bool up_to_date = synced >= std::min(commit_a_heartbeat_earlier_, state_.log.commit());
-      all.push_back({.id = peer, .live = true, .up_to_date = up_to_date, .match = synced});
+      all.push_back({.id = peer,
+                     .live = true,
+                     .up_to_date = up_to_date,
+                     .is_working = !state_.disk_hangs,
+                     .match = synced});
     }
   }
   return all;

@@ -6,6 +6,10 @@
 // commit is on the disks of the voters that remain, so one that restarts need not wait for the
 // silent member (journal/demotion.md). A demotion makes the leader indispensable, so it must not be
 // the one at fault: a member that another voter can hear keeps its vote.
+//
+// A voter that answers but stores nothing is demoted too, if there are over three. Each such voter
+// would use up one of the failures that the group survives. With three the quorum is two either
+// way.
 #pragma once
 
 #include <map>
@@ -31,7 +35,8 @@ class Leader {
   };
 
   // `hinted` is Hint::members (recovery.h). It must outlive the Leader, and may change.
-  Leader(State& state, const std::vector<PeerId>& hinted);
+  // `lateness` is that of the election's answers (raft/candidate.h).
+  Leader(State& state, const std::vector<PeerId>& hinted, Duration lateness);
 
   void receive(PeerId from, const pb::RaftMessage::AppendReply& reply);
   void receive(PeerId from, const pb::RaftMessage::Question& question);
@@ -84,7 +89,10 @@ class Leader {
   bool is_promotable(const Progress& learner) const;
   void promote_demoted_learner();
   void choose_suspect();
-  void demote_silent_voter();
+  // Each of these two returns kNobody if there is none.
+  PeerId undefended_suspect();
+  PeerId stalled_voter() const;
+  void demote_a_voter();
   bool begin_removal(PeerId voter, Membership membership);
   void finish_transit();
   void change_membership(Membership membership);
@@ -105,6 +113,9 @@ class Leader {
   Duration confirmation_time_{};
   Instant lease_end_{};
   Instant followed_until_{};
+  // How much longer than an election timeout a quorum may take to answer. It is zero once a quorum
+  // has answered quickly.
+  Duration lateness_;
   // CheckQuorum: the leader steps down when no quorum has answered for an election timeout.
   ElectionTimer check_quorum_timer_;
   std::optional<Transfer> transfer_;
@@ -115,8 +126,9 @@ class Leader {
   Instant suspected_since_{};
   // The last suspect that others went on defending. Any other silent voter comes before it.
   PeerId defended_ = kNobody;
-  // An entry appended since a voter fell silent. Its commit shows that the other voters can do
-  // without the silent one.
+  // The voter that is to be demoted, and an entry appended since that was decided. Its commit shows
+  // that the other voters can do without that one.
+  PeerId on_trial_ = kNobody;
   std::optional<Index> trial_entry_;
 
   // Under load nobody holds the very last entry, so "up to date" looks back a little.

@@ -33,6 +33,9 @@ void Progress::receive(const pb::RaftMessage::AppendReply& reply, Instant stamp)
   incarnation_ = reply.incarnation();
   heard_at_ = state_->now;
   unanswered_heartbeats_ = 0;
+  state_->silences.end(id_);
+  disk_hangs_ = reply.disk_hangs();
+  if (synced > match_) fruitless_heartbeats_ = 0;
   defends_ = PeerId{reply.defends()};
   echoed_ = std::max(echoed_, echoed);
   if (!reply.recovering()) acked_at_ = std::max(acked_at_, echoed);
@@ -98,7 +101,12 @@ void Progress::send(Instant stamp, bool heartbeat, PeerId suspect) {
   const Log& log = state_->log;
   const Settings& settings = state_->settings;
   if (heartbeat) {
+    // A member that is behind the base stores a snapshot, of which Raft sees nothing.
+    if (unanswered_heartbeats_ == 0 && match_ < log.commit() && next_ > log.base().index) {
+      fruitless_heartbeats_++;
+    }
     unanswered_heartbeats_++;
+    if (log.membership().is_voter(id_)) state_->silences.called(id_, settings.heartbeat);
     due_through_ = log.last_index();
     is_idle_ = true;
   }
@@ -117,6 +125,7 @@ void Progress::send(Instant stamp, bool heartbeat, PeerId suspect) {
   append.set_stamp(stamp.time_since_epoch().count());
   append.set_reply_at_once(std::exchange(wants_reply_, false));
   append.set_suspect(raw(suspect));
+  state_->silences.tell(append);
   sent_at_ = state_->now;
   probe_due_ = false;
 }
@@ -124,6 +133,11 @@ void Progress::send(Instant stamp, bool heartbeat, PeerId suspect) {
 uint64_t Progress::term_digest() const {
   const bool counts = incarnation_ && !recovering_ && generation_ == state_->generations().of(id_);
   return counts ? raft::term_digest(state_->term(), state_->generation(), *incarnation_) : 0;
+}
+
+bool Progress::is_stalled() const {
+  const Settings& settings = state_->settings;
+  return disk_hangs_ || fruitless_heartbeats_ * settings.heartbeat > settings.stall_after();
 }
 
 bool Progress::is_live(Instant now) const {

@@ -40,9 +40,12 @@ class Progress {
   PeerId id() const { return id_; }
   Index match() const { return match_; }
   bool is_live(Instant now) const;
-  // For how long the member has been silent. The time is counted in heartbeats, so that a pause of
-  // the leader's own is not held against the member.
+  // For how long the member has been silent in this term. The time is counted in heartbeats, so
+  // that a pause of the leader's own is not held against the member.
   Duration silence() const { return unanswered_heartbeats_ * state_->settings.heartbeat; }
+  // Whether the member answers, but has stored nothing for Settings::stall_after: either none of
+  // the committed entries that it was sent, or by its own word nothing in any group.
+  bool is_stalled() const;
   // The voter that this member can hear, though the leader cannot; or kNobody.
   PeerId defends() const { return defends_; }
   bool is_recovering() const { return recovering_; }
@@ -81,6 +84,9 @@ class Progress {
   Instant echoed_ = Instant::min();
   Instant heard_at_ = Instant::min();
   int64_t unanswered_heartbeats_ = 0;
+  // The heartbeats that it has answered since it last stored anything that it lacked.
+  int64_t fruitless_heartbeats_ = 0;
+  bool disk_hangs_ = false;
   PeerId defends_ = kNobody;
   Instant sent_at_ = Instant::min();
   // The end of the log at the last heartbeat.

@@ -419,7 +419,8 @@ std::optional<Instant> Raft::run(Follower& follower) {
 std::optional<Instant> Raft::run(Candidate& candidate) {
   candidate.poll();
   if (!candidate.has_won()) return candidate.deadline();
-  role_.emplace<Leader>(state_, hint_.members);
+  const Duration lateness = candidate.lateness();
+  role_.emplace<Leader>(state_, hint_.members, lateness);
   return std::nullopt;
 }
 

@@ -70,6 +70,9 @@ class Raft {
   // not heard the leader for as long, since a voter then grants it within the lease.
   void begin_takeover(Duration leader_silence, Instant now);
   void set_hint(Hint hint);
+  // Says for how long the server has been waiting for a write to the log that its replicas share. A
+  // group that takes no writes could not otherwise tell that this disk hangs.
+  void set_disk_wait(Duration wait) { state_.disk_hangs = wait > state_.settings.stall_after(); }
   // When to call `poll`: in the past if there is something to do. This only reads a member.
   Instant deadline() const { return deadline_; }
   // Runs the timers and hands over all that is owed: at most one append for each follower.

@@ -1,6 +1,7 @@
 // Raft's timers and bounds. All members of a group must agree on `lease`.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 
 #include "base/clock.h"
@@ -25,8 +26,8 @@ struct Settings {
   Duration longest_postponement = 30s;
   // Writes pause during a transfer, so it gets no longer than a fail-over would take.
   Duration transfer_timeout = 400ms;
-  // A voter that leaves heartbeats unanswered for this long becomes a learner. A new leader counts
-  // afresh, so twice this and an election must fit in the 5 s that docs/guarantees.md promises.
+  // A voter that leaves heartbeats unanswered for this long becomes a learner. Two such demotions
+  // and a few elections must fit in the 5 s that docs/guarantees.md promises.
   Duration demote_after = 2s;
   // How long a superseded replica leaves its address to the other process. If both stay reachable
   // they take turns, so this must leave time to elect a leader and serve.
@@ -55,6 +56,9 @@ struct Settings {
   size_t max_uncommitted_bytes = 16 << 20;
   // or while the leader's own disk is this far behind.
   size_t max_unsynced_bytes = 64 << 20;
+
+  // A member that answers, but stores nothing for this long, is *stalled*.
+  Duration stall_after() const { return std::max(demote_after, 2 * election_max); }
 };
 
 }  // namespace roamtree::raft

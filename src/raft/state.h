@@ -11,6 +11,7 @@
 #include "raft/effects.h"
 #include "raft/log.h"
 #include "raft/settings.h"
+#include "raft/silences.h"
 
 namespace roamtree::raft {
 
@@ -38,6 +39,9 @@ class State {
   std::optional<LogPosition> committed_joining;
   // As in Raft::halt_through; zero if no era is halted.
   Era halted_era{};
+  Silences silences{settings};
+  // As in Raft::set_disk_wait.
+  bool disk_hangs = false;
 
   Term term() const { return hard_state_.term; }
   PeerId voted_for() const { return hard_state_.voted_for; }

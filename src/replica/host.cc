@@ -268,6 +268,8 @@ void Host::apply() {
   }
   if (!failure_.ok()) return;
   const Instant now = context_.clock.now();
+  const Duration log_wait = context_.log.is_writing() ? now - batch_sent_at_ : Duration{};
+  for (Replica* replica : open_) replica->set_disk_wait(log_wait);
   for (Replica* replica : open_) replica->apply(now);
   release_quarantined();
 }

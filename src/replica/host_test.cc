@@ -177,7 +177,10 @@ TEST_F(HostTest, AReplicaFoundDamagedWhileItIsBehindDoesNotWaitForFormerMembers)
   cluster.settings.tail_bytes = 1 << 20;
   cluster.settings.raft.max_append_bytes = cluster.settings.raft.max_in_flight_bytes = 2000;
   begin();
-  cluster.kill(0);
+  // Server 0 must answer while it falls behind, or server 2 would be kept in its place.
+  cluster.disk(0).hung = true;
+  ASSERT_TRUE(cluster.host(0).find(kGroup)->transfer_leadership(cluster.id(1)));
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.leader(kGroup) == 1; }));
   ASSERT_TRUE(cluster.write(kGroup, 1000));
   const std::vector<size_t> members = {0, 1, 3};
   cluster.host(3).create(kGroup, cluster.ids(members), false);

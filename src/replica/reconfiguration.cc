@@ -113,12 +113,16 @@ void remove_a_voter(std::span<const PeerId> wanted, raft::Raft& raft, Instant no
   std::ranges::stable_partition(voters, [](const auto& each) { return !each.up_to_date; });
   const size_t healthy = std::ranges::count_if(voters, &raft::MemberStatus::up_to_date);
   const size_t quorum_afterwards = (voters.size() - 1) / 2 + 1;
+  const size_t working = std::ranges::count_if(voters, &raft::MemberStatus::is_working);
 
   for (const raft::MemberStatus& voter : voters) {
     if (contains(wanted, voter.id) || voter.id == raft.leader()) continue;
+    // The planner chose whom to keep by older news. This voter stands in for one that has failed.
+    if (voter.is_working && working <= wanted.size()) continue;
     if (healthy - (voter.up_to_date ? 1 : 0) >= quorum_afterwards) raft.remove(voter.id);
     return;
   }
+  if (contains(wanted, raft.leader()) || working <= wanted.size()) return;
   // Only the leader remains to be removed. It transfers leadership, and its successor removes it.
   for (const PeerId successor : wanted) {
     const auto voter = std::ranges::find(voters, successor, &raft::MemberStatus::id);

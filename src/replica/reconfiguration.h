@@ -1,7 +1,8 @@
 // Brings a group's voters into line with a wanted list, one safe change at a time.
 //
 // A new member is a learner before it votes, and votes before any voter is removed, so the group
-// never has fewer copies than it began with or is meant to have.
+// never has fewer copies than it began with or is meant to have. Only copies that work are counted:
+// a voter that is to leave stays for as long as it stands in for one that is silent or stalled.
 //
 // No step gives a failure domain more votes than it is to have: one of three, or two of five. So
 // every quorum spans two domains, and the loss of one leaves a quorum, except for the moment in

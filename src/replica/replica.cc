@@ -90,7 +90,7 @@ bool Replica::is_keeping_up() const {
 }
 
 std::optional<LogIndex> Replica::propose(std::string command, raft::EntryKind kind) {
-  if (!is_keeping_up()) return std::nullopt;
+  if (!is_keeping_up() || throttle_.holds_writes()) return std::nullopt;
   return raft_.propose(std::move(command), kind);
 }
 
@@ -153,6 +153,7 @@ void Replica::apply(Instant now) {
   if (can_report_syncs()) raft_.synced(log_.take_synced_writes(), now);
   // A leader counts its acknowledgements here, so that they are answered in this turn.
   if (leads()) poll(now);
+  throttle_.update(now);
   if (can_apply()) apply_committed();
   if (is_healthy()) recovered_at_ = std::min(recovered_at_.value_or(last_index()), last_index());
 }
@@ -396,11 +397,12 @@ size_t Replica::compact(size_t allowance, Instant now) {
 
   LogIndex through =
       std::clamp(oldest_needed(now), oldest_within(tail + allowance), oldest_within(tail));
+  through = std::clamp(throttle_.oldest_needed().value_or(through), compacted, through);
   const size_t kept = kept_after(through);
   if (through > compacted) {
     raft_.compact(compacted + kMaxEntriesPerCompaction.clamp(raw(through) - raw(compacted)));
   }
-  return kept - std::min(kept, tail);
+  return std::min(allowance, kept - std::min(kept, tail));
 }
 
 // Returns the index after which some live member still lacks entries.
@@ -410,7 +412,7 @@ LogIndex Replica::oldest_needed(Instant now) const {
     // Any packet counts: on a slow link, this group's own answers may be seconds apart.
     const bool is_alive =
         context_.transport.silence_of(member.id) < context_.settings.snapshot.timeout;
-    if (is_alive && !snapshots_.is_sending_to(member.id)) oldest = std::min(oldest, member.match);
+    if (is_alive && !snapshots_.delivered_to(member.id)) oldest = std::min(oldest, member.match);
   }
   return oldest;
 }

@@ -22,6 +22,7 @@
 #include "replica/reconfiguration.h"
 #include "replica/snapshots.h"
 #include "replica/state_machine.h"
+#include "replica/write_throttle.h"
 
 namespace roamtree::replica {
 
@@ -177,6 +178,7 @@ class Replica {
 
   const raft::Hint& hint() const { return hint_; }
   void set_hint(raft::Hint hint);
+  void set_disk_wait(Duration wait) { raft_.set_disk_wait(wait); }
   void receive(PeerId from, pb::ReplicaMessage& message);
   void apply(Instant now);
   void flush(Instant now);
@@ -260,6 +262,7 @@ class Replica {
   GroupLog log_;
   Pager pager_;
   Snapshots snapshots_;
+  WriteThrottle throttle_{context_, raft_, snapshots_};
   Instant snapshots_due_ = kNever;
   // The outcome of an installation, which waits for the start of a turn.
   std::optional<store::Result<Checkpoint>> installed_;

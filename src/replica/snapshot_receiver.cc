@@ -92,7 +92,9 @@ void SnapshotReceiver::flush() {
   pb::SnapshotAck& ack = *context_.message_to(from_, group_).mutable_snapshot_ack();
   ack.set_transfer(transfer_);
   ack.set_received(received_);
-  ack.set_stored(stored());
+  // The sender's window moves on by three chunks for every four that are replayed.
+  ack.set_stored(is_installed() ? std::min(stored(), received_before_replay_ + replayed_ * 3 / 4)
+                                : stored());
   ack.set_probe(probe_);
   ack.set_takes_entries(true);
 }
@@ -105,6 +107,8 @@ void SnapshotReceiver::replay(raft::Raft& raft, Instant now) {
   if (const std::optional<pb::SnapshotChunk> chunk = std::exchange(popped_, std::nullopt)) {
     RT_REACHED("replica: entries that came with a snapshot were replayed");
     spooled_--;
+    replayed_++;
+    owes_ack_ = true;
     popping_ = false;
     // The entries no longer fit if a leader has already brought this replica well beyond them.
     failed_ = failed_ || !raft.add_committed(Term{chunk->term()}, chunk->entries(), now);

@@ -1,7 +1,8 @@
 // Receives one snapshot, and puts its chunks in order. Their nodes go into a new store beside the
 // group's own, and their entries into a spool (a queue on the disk). Once the new store has been
-// installed, the spool is replayed into Raft's log, while more entries join it. When the spool is
-// empty, the replica is within reach of the sender's log, and Raft does the rest.
+// installed, the spool is replayed into Raft's log, while more entries join it, but fewer than
+// leave it. When the spool is empty, the replica is within reach of the sender's log, and Raft does
+// the rest.
 //
 // Snapshots decides whether to begin, and the Replica when to install and when to replay. A crash
 // loses the spool, and leaves a replica that is merely behind.
@@ -49,6 +50,7 @@ class SnapshotReceiver {
   void set_installed() {
     writer_.reset();
     claim_.reset();
+    received_before_replay_ = received_;
   }
   bool is_installed() const { return writer_ == nullptr; }
 
@@ -83,6 +85,8 @@ class SnapshotReceiver {
   std::unique_ptr<store::Spool> spool_;
   // Chunks whose entries are in the spool or on their way out of it.
   uint64_t spooled_ = 0;
+  uint64_t received_before_replay_ = 0;
+  uint64_t replayed_ = 0;
   bool popping_ = false;
   std::optional<pb::SnapshotChunk> popped_;
 

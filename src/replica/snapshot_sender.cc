@@ -18,6 +18,8 @@ constexpr Duration kMaxCredit = 5ms;
 // Entries wait to fill a chunk, since each is replayed with a read of its own, but only until they
 // take this fraction of what the sender may keep of its log.
 constexpr size_t kCatchUpDivisor = 4;
+// After this many chunks of entries alone, nodes have their turn.
+constexpr int kMostChunksWithoutNodes = 3;
 
 }  // namespace
 
@@ -130,18 +132,23 @@ void SnapshotSender::fill_window(Instant now) {
   if (!packed_through_) return;
   while (received_ + chunks_.size() < stored_ + settings_.window_chunks) {
     const size_t entry_bytes = waiting_entry_bytes();
-    if (entry_bytes >= settings_.chunk_bytes) {
-      add_chunk();
-    } else if (!nodes_) {
-      if (!reading_ && !read_all_) read_nodes(settings_.chunk_bytes - entry_bytes, now);
-      return;
-    } else if (nodes_->due <= now) {
+    const bool is_full = entry_bytes >= settings_.chunk_bytes;
+    const bool takes_nodes = !is_full || chunks_without_nodes_ >= kMostChunksWithoutNodes;
+    if (takes_nodes && !nodes_ && !reading_ && !read_all_) {
+      read_nodes(settings_.chunk_bytes - (is_full ? 0 : entry_bytes), now);
+    }
+    if (takes_nodes && nodes_ && nodes_->due <= now) {
       pb::SnapshotChunk& chunk = add_chunk();
       chunk.set_bytes(std::move(nodes_->bytes));
       chunk.set_last(read_all_);
       nodes_.reset();
+      chunks_without_nodes_ = 0;
+    } else if (is_full) {
+      add_chunk();
+      chunks_without_nodes_++;
     } else {
-      if (entry_bytes > context_.settings.max_catch_up_bytes / kCatchUpDivisor) add_chunk();
+      if (nodes_ && entry_bytes > context_.settings.max_catch_up_bytes / kCatchUpDivisor)
+        add_chunk();
       return;
     }
   }

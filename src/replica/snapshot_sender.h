@@ -2,10 +2,11 @@
 // meanwhile, over a network that may lose, repeat and reorder.
 //
 // Each chunk takes the entries that are waiting first, and fills the rest of its room with nodes.
-// So the sender need not keep its log for as long as the copy takes, and a copy of any size ends as
-// long as the link carries more than the group writes. If the sender's log is compacted beyond the
-// entries that have been sent, the transfer ends. So it does if the group shrinks so far that a new
-// copy would be done much sooner.
+// So the sender need not keep its log for as long as the copy takes. Nodes get a share of the
+// chunks however many entries wait, so a copy of any size ends, if need be by slowing the group's
+// writes (replica/write_throttle.h). If the sender's log is compacted beyond the entries that have
+// been sent, the transfer ends. So it does if the group shrinks so far that a new copy would be
+// done much sooner.
 //
 // The sender reads nothing until the peer has accepted, and holds at most a window of chunks. It
 // pauses while the link has a backlog. Nodes also wait for the server's rate limit, but entries
@@ -102,6 +103,8 @@ class SnapshotSender {
   uint64_t received_ = 0;
   uint64_t next_to_send_ = 0;
   std::optional<Nodes> nodes_;
+  // How many chunks have been filled with entries since the last that had nodes.
+  int chunks_without_nodes_ = 0;
 
   uint64_t probes_ = 0;
   Instant heard_at_;

@@ -125,9 +125,10 @@ void Snapshots::drop_stalled(Instant now) {
   if (receiver_ && !installing_ && receiver_->is_stalled(now)) give_up_receiving();
 }
 
-bool Snapshots::is_sending_to(PeerId peer) const {
+std::optional<LogIndex> Snapshots::delivered_to(PeerId peer) const {
   const auto sender = senders_.find(peer);
-  return sender != senders_.end() && sender->second.is_accepted();
+  if (sender == senders_.end() || !sender->second.is_accepted()) return std::nullopt;
+  return sender->second.delivered_through();
 }
 
 uint64_t Snapshots::chunks_stored_by(PeerId peer) const {

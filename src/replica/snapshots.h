@@ -26,7 +26,8 @@ class Snapshots {
   bool is_idle() const { return senders_.empty() && !receiver_; }
   // Ends the transfers that have been silent for a while, rather than wait for them to go on.
   void drop_stalled(Instant now);
-  bool is_sending_to(PeerId peer) const;
+  // If the peer has accepted a snapshot: the entry up to which what it has received will bring it.
+  std::optional<LogIndex> delivered_to(PeerId peer) const;
   // How much of a snapshot the peer last said was on its disk. A former leader may be sending it.
   uint64_t chunks_stored_by(PeerId peer) const;
   // The index after which entries are needed by peers that are receiving a snapshot, or have just

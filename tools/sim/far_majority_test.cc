@@ -157,7 +157,7 @@ class OneFarServer : public FarServers {
     EXPECT_EQ(client.insert("hold", "bob").outcome, Outcome::kNo);
     cluster.wait(11s);
     EXPECT_TRUE(client.insert("hold", "bob").ok());
-    EXPECT_TRUE(cluster.status().serving());
+    EXPECT_TRUE(cluster.status().serving()) << cluster.status().to_text();
     EXPECT_EQ(cluster.check_history(), "");
   }
 };
@@ -178,9 +178,14 @@ TEST_F(OneFarServer, LetsTheDeadOneBackIn) {
   EXPECT_EQ(cluster.wait_until_healthy(2min), "");
 }
 
-TEST_F(OneFarServer, KnownIssueMakesAMajorityFromBeyondAnElectionTimeout) {
+TEST_F(OneFarServer, MakesAMajorityFromBeyondAnElectionTimeout) {
   ASSERT_NO_FATAL_FAILURE(lose_a_near_server(600ms));
-  EXPECT_KNOWN_ISSUE("a-far-member-makes-no-majority", cluster.add_client().get("seat").ok());
+  expect_to_be_served();
+}
+
+TEST_F(OneFarServer, MakesAMajorityFromASecondAway) {
+  ASSERT_NO_FATAL_FAILURE(lose_a_near_server(1s));
+  expect_to_be_served();
 }
 
 // The home has a near peer in another group, so it does not count as slow, and keeps the lead.

@@ -55,8 +55,16 @@ TEST_F(Leaver, AnOldDiskALaggardAndAnEmptyReplicaDoNotReviveTheGroupThatTheyOnce
   SimulatedServer& restored = *staying[0];
   SimulatedServer& laggard = *staying[1];
   const store::Drive backup = restored.drive;
-  Trap& lag = withhold_the_log_from(laggard);
+  // Until the change is over the laggard must answer heartbeats, or the leaver would be kept.
+  Trap& entries = cluster.intercept([&](const Message& message) {
+    return message.to == laggard.address() &&
+           GroupId{message.replication().group()} == kFirstGroup &&
+           !message.replication().raft().append().entries().packed().empty();
+  });
   ASSERT_TRUE(cluster.wait_until([&] { return !holds_a_replica(*replaced); }));
+  Trap& lag = withhold_the_log_from(laggard);
+  entries.disarm();
+  ASSERT_FALSE(laggard.status_of(kFirstGroup)->membership.contains(newcomer->id()));
   ASSERT_TRUE(alice.put("seat", "alice").ok());
 
   // The newcomer is drained, so its place goes back to the server that has just deleted its
