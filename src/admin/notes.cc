@@ -218,8 +218,10 @@ void NoteWriter::on_the_cluster() {
         "Unless you have later copies of them, run `roamtree rescue`.");
   }
   if (const Addresses awaited = awaited_for_upgrade(); !awaited.empty()) {
-    note("The cluster stays at feature level {} until {} can offer a higher one.",
-         status_.feature_level, in_words(awaited));
+    note(
+        "The cluster stays at feature level {} until {} can offer a higher one. Drain any server "
+        "that is gone for good.",
+        status_.feature_level, in_words(awaited));
   }
   if (!found_.irreplaceable.empty()) {
     note(
@@ -245,10 +247,15 @@ void NoteWriter::on_the_cluster() {
 // higher level.
 Addresses NoteWriter::awaited_for_upgrade() const {
   Addresses awaited;
+  bool is_offered = false;
   for (const ClusterStatus::Server& server : status_.servers) {
-    if (server.feature_level <= status_.feature_level) awaited.push_back(server.address);
+    if (server.feature_level > status_.feature_level) {
+      is_offered = true;
+    } else if (server.up || !server.draining || server.replicas > 0) {
+      awaited.push_back(server.address);
+    }
   }
-  return awaited.size() < status_.servers.size() ? awaited : Addresses{};
+  return is_offered ? awaited : Addresses{};
 }
 
 void NoteWriter::on_time() {

@@ -16,12 +16,21 @@ class ReplicasTask final : public AdminTask {
 
   void receive(PeerId /*from*/, const pb::ControlMessage& message) override {
     is_logged_ |= message.verdict().kind() == pb::Verdict::DONE;
+    logged_in_ = std::max(logged_in_, message.verdict().directory_version());
     if (message.verdict().kind() == pb::Verdict::REFUSED) {
       finish(Outcome::kBadInput, message.verdict().reason());
     }
   }
 
   void surveyed(const ClusterStatus& status) override {
+    if (status.replicas == replicas_ && has_asked_) {
+      logged_in_ = std::max(logged_in_, status.directory_version);
+    } else if (logged_in_ != 0 && status.directory_version > logged_in_ && is_logged_) {
+      return finish(
+          Outcome::kNo,
+          fmt::format("Another command has since set {} replicas, so the change to {} has ended.",
+                      status.replicas, replicas_));
+    }
     // An older server would close the link.
     const bool may_ask = status.feature_level >= raw(kFiveReplicas);
     if (status.replicas == replicas_ && (is_logged_ || !may_ask)) return watch_groups(status);
@@ -63,6 +72,8 @@ class ReplicasTask final : public AdminTask {
   const Admin::Progress progress_;
   bool has_asked_ = false;
   bool is_logged_ = false;
+  // The latest version of the directory that is known to have the wanted number, or zero.
+  uint64_t logged_in_ = 0;
   ptrdiff_t groups_left_ = 0;
 };
 

@@ -32,6 +32,7 @@ void ClusterView::hear(const pb::Report& report, const pb::Directory& directory,
             .work = sane(report.load().work()),
             .stolen = std::clamp(sane(report.stolen()), stolen_before, 1.0F),
             .replica_capacity = report.replica_capacity(),
+            .directory_version = report.directory_version(),
             .reported_at = now};
   if (report.has_free_bytes()) server.free_bytes = report.free_bytes();
   alive_at_[from] = now;

@@ -31,6 +31,7 @@ class ClusterView {
     float stolen = 0;
     uint32_t replica_capacity = 0;
     std::optional<uint64_t> free_bytes;
+    uint64_t directory_version = 0;
     Instant reported_at{};
   };
   struct Group {

@@ -86,6 +86,12 @@ const pb::Directory::Server* find_server(const pb::Directory& directory, PeerId 
   return nullptr;
 }
 
+const pb::Directory::Drained* find_drained(const pb::Directory& directory, PeerId id) {
+  const auto found =
+      std::ranges::find(directory.drained(), raw(id), &pb::Directory::Drained::server);
+  return found != directory.drained().end() ? &*found : nullptr;
+}
+
 bool is_well_formed(const pb::Directory& directory) {
   std::set<uint64_t> servers;
   for (const pb::Directory::Server& server : directory.servers()) {
@@ -222,9 +228,14 @@ Layout::Layout(pb::Directory& directory, size_t groups_per_server, Filter presen
     server.present = present(id);
     server.usable = server.present && !server.draining;
     if (capacities.contains(id)) server.capacity = capacities.at(id);
-    if (server.usable) usable_.push_back(id);
+    if (server.present) (server.usable ? usable_ : draining_).push_back(id);
   }
   for (const pb::Directory::Group& group : directory.groups()) count(group, +1);
+}
+
+void Layout::put_on_probation(PeerId server) {
+  servers_.at(server).on_probation = true;
+  if (!is_draining(server)) on_probation_.push_back(server);
 }
 
 bool Layout::has_memory_for(PeerId id, int more_replicas) const {
@@ -306,6 +317,23 @@ std::optional<Layout::Move> Layout::move_from(pb::Directory::Group& group, PeerI
   return Move{&group, member, host};
 }
 
+std::optional<Layout::Move> Layout::move_to_draining(pb::Directory::Group& group, PeerId member,
+                                                     Filter free) const {
+  if (draining_.empty() || successor_of(group, member, anybody, /*must_move=*/true) != kNobody) {
+    return std::nullopt;
+  }
+  const int most = most_replicas_in_place_of(group, member);
+  const Need need{.size = group.members_size(), .bytes = disk_use_.bytes_of(group)};
+  const PeerId host = best_of(draining_, members_except(group, member), need, [&](PeerId server) {
+    // One that holds nothing may have been called safe to stop.
+    const auto names_it = [&](const pb::Directory::Group& each) { return names(each, server); };
+    return replicas_on(server) < most && has_memory_for(server, 1) && free(server) &&
+           std::ranges::any_of(directory_.groups(), names_it);
+  });
+  if (host == kNobody) return std::nullopt;
+  return Move{&group, member, host};
+}
+
 std::optional<Layout::Move> Layout::move_to(PeerId taker) const {
   const Server& to = servers_.at(taker);
   std::optional<Move> best;
@@ -354,12 +382,15 @@ Members Layout::newcomers_for(const pb::Directory::Group& group) const {
   const Need need{.size = replicas_per_group(directory_), .bytes = disk_use_.bytes_of(group)};
   const int most = kMostShares * share_or_mean();
   Members members = members_of(group);
+  const auto has_room = [&](PeerId server) {
+    return GroupId{group.id()} == kTopGroup ||
+           (replicas_on(server) < most && has_memory_for(server, 1));
+  };
   while (std::ssize(members) < need.size) {
-    members.push_back(best_host(members, need, [&](PeerId server) {
-      return GroupId{group.id()} == kTopGroup ||
-             (replicas_on(server) < most && has_memory_for(server, 1));
-    }));
-    if (members.back() == kNobody) return {};
+    PeerId host = best_host(members, need, has_room);
+    if (host == kNobody) host = best_of(on_probation_, members, need, has_room);
+    if (host == kNobody) return {};
+    members.push_back(host);
   }
   return {members.begin() + group.members_size(), members.end()};
 }
@@ -370,7 +401,8 @@ Members Layout::surplus_of(const pb::Directory::Group& group) const {
   while (std::ssize(members) > replicas_per_group(directory_)) {
     surplus.push_back(std::ranges::max(members, {}, [&](PeerId member) {
       const Server& server = servers_.at(member);
-      return std::tuple(!server.present, count_in_domain_of(member, members), server.draining,
+      return std::tuple(!server.present && !server.on_probation,
+                        count_in_domain_of(member, members), server.on_probation, server.draining,
                         server.replicas, member != members.front());
     }));
     std::erase(members, surplus.back());
@@ -468,11 +500,12 @@ bool Layout::is_at_rest(const pb::Directory::Group& group) const {
          std::ranges::all_of(group.members(), usable);
 }
 
-PeerId Layout::best_host(const Members& others, Need need, Filter free) const {
+PeerId Layout::best_of(const std::vector<PeerId>& hosts, const Members& others, Need need,
+                       Filter free) const {
   const int share = replicas_per_group(directory_) * groups_per_server_;
   PeerId best = kNobody;
   std::tuple<bool, bool, int, int, int> best_cost;
-  for (const PeerId server : usable_) {
+  for (const PeerId server : hosts) {
     if (!can_join(server, others, need.size) || !free(server)) continue;
     const int held = replicas_on(server) + servers_.at(server).retiring;
     const std::tuple cost(

@@ -41,6 +41,7 @@ bool names(const pb::Directory::Group& group, PeerId server);
 // Each returns null if the directory has no such entry.
 const pb::Directory::Group* find_group(const pb::Directory& directory, GroupId id);
 const pb::Directory::Server* find_server(const pb::Directory& directory, PeerId id);
+const pb::Directory::Drained* find_drained(const pb::Directory& directory, PeerId id);
 // Whether the functions here are safe to call on this directory. Check any directory that comes
 // from outside.
 bool is_well_formed(const pb::Directory& directory);
@@ -80,6 +81,10 @@ class Layout {
   Layout(pb::Directory& directory, size_t groups_per_server, Filter present,
          const Capacities& capacities = {}, const DiskReports& disks = {});
 
+  // Marks a server that is up, but was not given as present because a replica has stalled on it. It
+  // keeps its place in its zone, and a group that has nowhere else to grow may use it.
+  void put_on_probation(PeerId server);
+
   int replicas_on(PeerId server) const { return servers_.at(server).replicas; }
   int domain_of(PeerId server) const { return servers_.at(server).domain; }
   bool is_draining(PeerId server) const { return servers_.at(server).draining; }
@@ -101,6 +106,10 @@ class Layout {
   // full, unless the group `must_move`.
   std::optional<Move> move_from(pb::Directory::Group& group, PeerId member, Filter free,
                                 bool must_move = false) const;
+  // For a lost member that no usable server could stand in for: the move to a server whose drain
+  // has not ended. That drain cannot end before there is another server anyway.
+  std::optional<Move> move_to_draining(pb::Directory::Group& group, PeerId member,
+                                       Filter free) const;
   // Whether some usable server could take over a member's replica, but all that could are full.
   bool lacks_room_for(const pb::Directory::Group& group, PeerId member) const;
   // The best replica for `taker` to take from a server that holds at least two more. The caller
@@ -128,6 +137,7 @@ class Layout {
     bool draining = false;
     bool present = false;
     bool usable = false;
+    bool on_probation = false;
     // As in Capacities.
     uint32_t capacity = 0;
     int replicas = 0;
@@ -154,7 +164,11 @@ class Layout {
     int64_t bytes = 0;
   };
   // The best server to hold those beside `others`, or kNobody.
-  PeerId best_host(const Members& others, Need need, Filter free) const;
+  PeerId best_host(const Members& others, Need need, Filter free) const {
+    return best_of(usable_, others, need, free);
+  }
+  PeerId best_of(const std::vector<PeerId>& hosts, const Members& others, Need need,
+                 Filter free) const;
   // Counts a group in (+1) or out (-1).
   void count(const pb::Directory::Group& group, int sign);
 
@@ -165,6 +179,9 @@ class Layout {
   absl::flat_hash_map<PeerId, Server> servers_;
   // In the directory's order, which breaks ties.
   std::vector<PeerId> usable_;
+  // The servers of last resort. All are up, and none is in both.
+  std::vector<PeerId> on_probation_;
+  std::vector<PeerId> draining_;
 };
 
 }  // namespace roamtree::balance

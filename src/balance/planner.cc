@@ -14,6 +14,11 @@
 namespace roamtree::balance {
 namespace {
 
+// A request that needs a silent server is refused after this much silence, and waits until then.
+constexpr Duration kLongestHiccup = 5s;
+// They take 22 bytes each, in every copy of the directory.
+constexpr int kMostRememberedDrains = 1000;
+
 std::set<PeerId> holders(const pb::Directory& directory) {
   std::set<PeerId> holding;
   for (const pb::Directory::Group& group : directory.groups()) {
@@ -83,9 +88,11 @@ pb::PlannerAdvice Planner::hear(const pb::Report& report, const pb::Directory& d
 
 pb::Verdict Planner::drain(const std::string& address, const pb::Directory& directory) {
   pb::Verdict verdict;
-  verdict.set_reason(objection_to_drain(address, directory, resources(directory)));
-  if (!verdict.reason().empty()) {
-    verdict.set_kind(pb::Verdict::REFUSED);
+  if (find_drained(directory, server_id(address)) != nullptr) {
+    verdict.set_kind(pb::Verdict::DONE);
+  } else if (pb::Verdict judged = judge_drain(address, directory);
+             judged.kind() == pb::Verdict::REFUSED) {
+    return judged;
   } else if (find_server(directory, server_id(address))->draining()) {
     verdict.set_kind(pb::Verdict::DONE);
   } else if (cluster_view_.is_complete()) {
@@ -97,21 +104,62 @@ pb::Verdict Planner::drain(const std::string& address, const pb::Directory& dire
 
 pb::Verdict Planner::set_replicas(int replicas, const pb::Directory& directory) {
   pb::Verdict verdict;
-  verdict.set_reason(objection_to_replicas(replicas, directory, resources(directory)));
-  if (!verdict.reason().empty()) {
-    verdict.set_kind(pb::Verdict::REFUSED);
-  } else if (replicas == replicas_per_group(directory)) {
+  if (pb::Verdict judged = judge_replicas(replicas, directory);
+      judged.kind() == pb::Verdict::REFUSED) {
+    return judged;
+  }
+  if (replicas == replicas_per_group(directory)) {
     wanted_replicas_.reset();
     verdict.set_kind(pb::Verdict::DONE);
+    verdict.set_directory_version(directory.version());
   } else if (cluster_view_.is_complete()) {
     wanted_replicas_ = replicas;
   }
   return verdict;
 }
 
-Resources Planner::resources(const pb::Directory& directory) const {
-  return {settings_.groups_per_server, find_dead(directory, cluster_view_, settings_),
-          cluster_view_.capacities(), cluster_view_.disks()};
+pb::Verdict Planner::judge(const pb::Directory& directory, Objection objection,
+                           PeerId drained) const {
+  Resources resources{settings_.groups_per_server, find_dead(directory, cluster_view_, settings_),
+                      cluster_view_.capacities(), cluster_view_.disks()};
+  pb::Verdict verdict;
+  verdict.set_kind(pb::Verdict::REFUSED);
+  verdict.set_reason(objection(resources));
+  if (!verdict.reason().empty()) return verdict;
+  if (!cluster_view_.is_complete()) return {};
+
+  // Returns the objection that there is without the servers that have been silent for so long.
+  std::string down;
+  const auto without_silent = [&](Duration silence) {
+    const size_t before = resources.dead.size();
+    for (const pb::Directory::Server& server : directory.servers()) {
+      const PeerId id = server_id(server.address());
+      if (id == drained || cluster_view_.is_present(id) || cluster_view_.silence_of(id) < silence)
+        continue;
+      if (resources.dead.insert(id).second) down = server.address();
+    }
+    return resources.dead.size() > before ? objection(resources) : "";
+  };
+  if (const std::string reason = without_silent(kLongestHiccup); !reason.empty()) {
+    verdict.set_reason(reason + " Or start what is down, such as " + down + ".");
+  } else {
+    verdict.set_kind(without_silent(Duration::min()).empty() ? pb::Verdict::DONE
+                                                             : pb::Verdict::PENDING);
+  }
+  return verdict;
+}
+
+pb::Verdict Planner::judge_drain(const std::string& address, const pb::Directory& directory) const {
+  const auto objection = [&](const Resources& resources) {
+    return objection_to_drain(address, directory, resources);
+  };
+  return judge(directory, objection, server_id(address));
+}
+
+pb::Verdict Planner::judge_replicas(int replicas, const pb::Directory& directory) const {
+  return judge(directory, [&](const Resources& resources) {
+    return objection_to_replicas(replicas, directory, resources);
+  });
 }
 
 std::optional<pb::Directory> Planner::plan(const pb::Directory& directory, Instant now) {
@@ -143,6 +191,10 @@ std::optional<pb::Directory> Planner::plan(const pb::Directory& directory, Insta
     };
     Layout layout(next, settings_.groups_per_server, is_candidate, capacities,
                   cluster_view_.disks());
+    for (const auto& [server, present] : cluster_view_.present()) {
+      if (!is_candidate(server)) layout.put_on_probation(server);
+    }
+    keep_working_members(next, layout);
     Transfers transfers(settings_, cluster_view_, stalls_, next);
     replace_members(next, layout, lost, transfers);
     layout.grow();
@@ -188,7 +240,11 @@ void Planner::admit_servers(pb::Directory& next) const {
       server = next.add_servers();
       server->set_address(present.self.address());
       // It was drained and forgotten, and has been started again on the same disk.
-      server->set_draining(present.self.draining());
+      const pb::Directory::Drained* drained = find_drained(next, id);
+      server->set_draining(present.self.draining() ||
+                           (drained != nullptr && present.directory_version < drained->version()));
+      erase_where(*next.mutable_drained(),
+                  [admitted = raw(id)](const auto& each) { return each.server() == admitted; });
     }
     // An older server does not check its names, and could not parse a directory with such a one.
     server->set_machine(as_utf8(present.self.machine()));
@@ -196,16 +252,25 @@ void Planner::admit_servers(pb::Directory& next) const {
   }
 }
 
-// A server that is away may come back with an older program, so it holds the level back for as long
-// as it is in any group.
-void Planner::raise_feature_level(pb::Directory& next) const {
+uint32_t Planner::offered_level() const {
   uint32_t offered = raw(kNewestFeatureLevel);
   for (const auto& [id, present] : cluster_view_.present()) {
     offered = std::min(offered, present.self.feature_level());
   }
-  if (offered > next.feature_level() &&
-      std::ranges::all_of(holders(next), [&](PeerId id) { return cluster_view_.is_present(id); })) {
-    next.set_feature_level(offered);
+  return offered;
+}
+
+// A server that is away may come back with an older program, or be the one by which the operator
+// keeps the way back open. A rise cannot be undone, so it waits until that server is back or
+// drained.
+void Planner::raise_feature_level(pb::Directory& next) const {
+  if (const uint32_t offered = offered_level(); offered > next.feature_level()) {
+    const std::set<PeerId> holding = holders(next);
+    const auto is_awaited = [&](const pb::Directory::Server& server) {
+      const PeerId id = server_id(server.address());
+      return !cluster_view_.is_present(id) && (!server.draining() || holding.contains(id));
+    };
+    if (std::ranges::none_of(next.servers(), is_awaited)) next.set_feature_level(offered);
   }
   next.set_feature_level(std::max(next.feature_level(), raw(kOldestFeatureLevel)));
 }
@@ -213,14 +278,18 @@ void Planner::raise_feature_level(pb::Directory& next) const {
 // Each request is judged again, in turn: two that are each safe may not be safe together.
 void Planner::grant_requests(pb::Directory& next) {
   const std::optional<int> replicas = std::exchange(wanted_replicas_, std::nullopt);
-  if (replicas && objection_to_replicas(*replicas, next, resources(next)).empty()) {
+  if (replicas && judge_replicas(*replicas, next).kind() == pb::Verdict::DONE) {
     next.set_replicas(*replicas);
   }
   for (const std::string& address : std::exchange(to_drain_, {})) {
-    if (!objection_to_drain(address, next, resources(next)).empty()) continue;
+    if (judge_drain(address, next).kind() != pb::Verdict::DONE) continue;
+    drained_at_[server_id(address)] = cluster_view_.now();
     std::ranges::find(*next.mutable_servers(), address, &pb::Directory::Server::address)
         ->set_draining(true);
   }
+  std::erase_if(drained_at_, [&](const auto& each) {
+    return cluster_view_.now() - each.second >= settings_.forget_drained_after;
+  });
 }
 
 std::set<PeerId> Planner::find_lost(const pb::Directory& next) const {
@@ -269,9 +338,21 @@ void Planner::forget(pb::Directory& next, const std::set<PeerId>& lost) const {
     const PeerId id = server_id(server.address());
     const Duration timeout =
         server.draining() ? settings_.forget_drained_after : settings_.forget_after;
-    return !holding.contains(id) && !cluster_view_.is_present(id) &&
-           cluster_view_.silence_of(id) >= timeout;
+    if (holding.contains(id) || cluster_view_.is_present(id) ||
+        cluster_view_.silence_of(id) < timeout || drained_at_.contains(id)) {
+      return false;
+    }
+    // It may be all that holds the feature level back.
+    if (!server.draining()) return offered_level() <= next.feature_level();
+    if (next.feature_level() >= raw(kRememberedDrains)) {
+      pb::Directory::Drained& drained = *next.add_drained();
+      drained.set_server(raw(id));
+      drained.set_version(next.version() + 1);
+    }
+    return true;
   });
+  next.mutable_drained()->DeleteSubrange(0,
+                                         std::max(0, next.drained_size() - kMostRememberedDrains));
 }
 
 // A group is led by the first of its members, as soon as that one is up to date.
@@ -287,6 +368,35 @@ void Planner::change_suspect_leaders(pb::Directory& next) const {
   }
 }
 
+// A group that goes from five members to three may have been told to keep one that had just failed.
+// Its leader then removes none that works (replica/reconfiguration.h), so one of those can stay.
+void Planner::keep_working_members(pb::Directory& next, Layout& layout) const {
+  for (pb::Directory::Group& group : *next.mutable_groups()) {
+    const GroupId id{group.id()};
+    const ClusterView::Group* led = cluster_view_.led(id);
+    const auto has_voted = [&](uint64_t member) {
+      return std::ranges::count(led->report.voters(), member) +
+                 std::ranges::count(led->report.demoted(), member) !=
+             0;
+    };
+    if (led == nullptr || group.members_size() != kUsualReplicas ||
+        group.leaving_size() < kMostReplicas - kUsualReplicas ||
+        !std::ranges::all_of(group.members(), has_voted)) {
+      continue;
+    }
+    for (const PeerId member : members_of(group)) {
+      const bool has_failed = !cluster_view_.is_present(member) || stalls_.must_replace(id, member);
+      if (!has_failed || std::ranges::count(led->report.demoted(), raw(member)) == 0) continue;
+      const auto stays = std::ranges::find_if(group.leaving(), [&](uint64_t leaver) {
+        return cluster_view_.is_present(PeerId{leaver}) &&
+               std::ranges::count(led->report.voters(), leaver) != 0 &&
+               std::ranges::count(led->report.in_step(), leaver) != 0;
+      });
+      if (stays != group.leaving().end()) layout.apply({&group, member, PeerId{*stays}});
+    }
+  }
+}
+
 void Planner::replace_members(pb::Directory& next, Layout& layout, const std::set<PeerId>& lost,
                               Transfers& transfers) const {
   const auto replace_where = [&](auto unwanted) {
@@ -299,7 +409,10 @@ void Planner::replace_members(pb::Directory& next, Layout& layout, const std::se
         const bool must_move =
             led != nullptr && led->report.has_rescue() && led->report.voters_size() < 2;
         const auto is_free = [&](PeerId server) { return transfers.can_receive(server); };
-        const auto move = layout.move_from(group, member, is_free, must_move);
+        auto move = layout.move_from(group, member, is_free, must_move);
+        if (!move && lost.contains(member) && !layout.is_draining(member)) {
+          move = layout.move_to_draining(group, member, is_free);
+        }
         if (!move) continue;
         RT_REACHED("planner: a member was replaced");
         layout.apply(*move);
@@ -343,10 +456,11 @@ void Planner::relieve_disks(Layout& layout, Transfers& transfers) {
 bool Planner::resize_groups(pb::Directory& next, Layout& layout, Transfers& transfers) const {
   // A retiring group may linger for minutes, and then needs its replicas as much as any other.
   const auto may_grow = [&](const pb::Directory::Group& group) {
-    if (!group.retiring()) return layout.is_at_rest(group);
-    const auto is_present = [&](PeerId member) { return cluster_view_.is_present(member); };
+    const auto stays = [&](PeerId member) {
+      return cluster_view_.is_present(member) && (group.retiring() || !layout.is_draining(member));
+    };
     return !retirement_.is_going(GroupId{group.id()}) && group.leaving().empty() &&
-           std::ranges::all_of(members_of(group), is_present);
+           std::ranges::all_of(members_of(group), stays);
   };
   bool is_under_way = false;
   for (pb::Directory::Group& group : *next.mutable_groups()) {

@@ -43,7 +43,16 @@ class Planner {
   std::optional<pb::Directory> plan(const pb::Directory& directory, Instant now);
 
  private:
-  Resources resources(const pb::Directory& directory) const;
+  // Returns why the request cannot be carried out with these resources, or "".
+  using Objection = absl::FunctionRef<std::string(const Resources&)>;
+  // DONE if the servers that are up can carry a request out. PENDING while it would take one that
+  // has only just fallen silent. A server that is to be `drained` need not be up.
+  pb::Verdict judge(const pb::Directory& directory, Objection objection,
+                    PeerId drained = kNobody) const;
+  pb::Verdict judge_drain(const std::string& address, const pb::Directory& directory) const;
+  pb::Verdict judge_replicas(int replicas, const pb::Directory& directory) const;
+  // The highest feature level that every present server offers.
+  uint32_t offered_level() const;
 
   // The steps of a plan, in order.
   void record_progress(pb::Directory& next) const;
@@ -54,6 +63,7 @@ class Planner {
   void drop_groups_that_cannot_start(pb::Directory& next);
   void forget(pb::Directory& next, const std::set<PeerId>& lost) const;
   void change_suspect_leaders(pb::Directory& next) const;
+  void keep_working_members(pb::Directory& next, Layout& layout) const;
   void replace_members(pb::Directory& next, Layout& layout, const std::set<PeerId>& lost,
                        Transfers& transfers) const;
   static void relieve_disks(Layout& layout, Transfers& transfers);
@@ -69,6 +79,8 @@ class Planner {
   Offers offers_{cluster_view_};
   Retirement retirement_{settings_, cluster_view_};
   std::set<std::string> to_drain_;
+  // The drains that this planner has granted within Settings::forget_drained_after, and when.
+  std::map<PeerId, Instant> drained_at_;
   std::optional<int> wanted_replicas_;
   // Since when each group that is not founded has had all its members up, and no leader.
   std::map<GroupId, Instant> leaderless_since_;

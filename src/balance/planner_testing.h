@@ -151,7 +151,7 @@ class PlannerTest : public testing::Test {
     report.set_group(listed.id());
     report.set_pages(group.pages);
     report.set_settled(true);
-    report.set_closed(listed.retiring() && group.pages == 0);
+    report.set_closed(listed.retiring() && group.pages == 0 && !is_watched);
     for (const PeerId voter : group.voters) {
       report.add_voters(raw(voter));
       if (is_up(voter)) report.add_in_step(raw(voter));
@@ -189,6 +189,7 @@ class PlannerTest : public testing::Test {
   std::map<uint32_t, Group> groups;
   std::deque<std::map<PeerId, pb::Report>> on_their_way;
   size_t lag = 1;
+  bool is_watched = false;
   uint64_t slice_pages = 512;
   Duration copy_time = 2s;
   pb::PlannerAdvice planner_advice;

@@ -74,6 +74,16 @@ TEST_F(Resizing, ADrainEndsThoughItsGroupsCannotBeEmptied) {
   EXPECT_EQ(total_pages(), 24 * 100);
 }
 
+TEST_F(Resizing, ADrainDoesNotWaitForEmptyGroupsThatAreKeptForWatchers) {
+  start({servers.begin(), servers.begin() + 6});
+  fill_groups(100);
+  is_watched = true;
+  copy_time = 200ms;
+  const Instant began = now;
+  await_drain(server_at(0));
+  EXPECT_LT(now - began, settings.repair_after / 2);
+}
+
 // Writes to a group look like the progress of an order to fill it.
 TEST_F(Resizing, OrdersToFillRetiringGroupsDoNotHoldUpADrain) {
   start({servers.begin(), servers.begin() + 6});

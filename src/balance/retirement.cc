@@ -66,6 +66,11 @@ void Retirement::plan(pb::Directory& next) {
       progress = {.fewest_pages = led->report.pages(), .shrank_at = now};
     }
     progress.closed_since = is_closed(*group) ? std::min(progress.closed_since, now) : kNever;
+    if (led != nullptr) {
+      const pb::ReplicaReport& report = led->report;
+      const bool lingers = report.pages() == 0 && report.branches() == 0 && !report.closed();
+      progress.lingers_since = lingers ? std::min(progress.lingers_since, now) : kNever;
+    }
     const bool goes = progress.closed_since <= now - settings_.unlist_after;
     group =
         RT_REACHED_IF("retirement: a group was unlisted", goes) ? groups.erase(group) : group + 1;
@@ -74,8 +79,10 @@ void Retirement::plan(pb::Directory& next) {
 
 bool Retirement::is_going(GroupId group) const {
   const auto found = retiring_.find(group);
-  return found != retiring_.end() && cluster_view_.now() - found->second.shrank_at <
-                                         settings_.repair_after + settings_.unlist_after;
+  if (found == retiring_.end()) return false;
+  const Instant lately = cluster_view_.now() - settings_.unlist_after;
+  return found->second.lingers_since > lately &&
+         found->second.shrank_at > lately - settings_.repair_after;
 }
 
 bool Retirement::is_closed(const pb::Directory::Group& group) const {

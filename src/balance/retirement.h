@@ -48,7 +48,8 @@ class Retirement {
   // Takes steps 1 and 4.
   void plan(pb::Directory& next);
   // Whether the group is retiring, and has lately got further. A draining server waits for such a
-  // group to go, which saves copying it.
+  // group to go, which saves copying it. One that is empty, and is kept for its watchers, may stay
+  // for minutes, and costs nothing to copy.
   bool is_going(GroupId group) const;
 
  private:
@@ -56,6 +57,8 @@ class Retirement {
     uint64_t fewest_pages = UINT64_MAX;
     Instant shrank_at{};
     Instant closed_since = kNever;
+    // Since when it has had no keys, without being reported as closed.
+    Instant lingers_since = kNever;
   };
 
   bool is_closed(const pb::Directory::Group& group) const;

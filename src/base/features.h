@@ -151,6 +151,9 @@ inline constexpr FeatureLevel kSavedFingerprints{6};
 // A rescue gives a frozen group rows from the servers' orphans (admin/orphan_refill.h).
 inline constexpr FeatureLevel kOrphanRefills{7};
 
+// The directory remembers the drained servers that it no longer lists.
+inline constexpr FeatureLevel kRememberedDrains{7};
+
 // A group may have five replicas.
 inline constexpr FeatureLevel kFiveReplicas{6};
 

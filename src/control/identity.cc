@@ -93,7 +93,12 @@ void Identity::save(const pb::Directory& directory, std::function<void()> saved)
 
 void Identity::note_draining(const pb::Directory& directory) {
   const pb::Directory::Server* listed = balance::find_server(directory, server_id(address_));
-  if (listed != nullptr) is_draining_ = listed->draining();
+  if (listed != nullptr) {
+    is_draining_ = listed->draining();
+  } else if (was_listed_ && balance::find_drained(directory, server_id(address_)) != nullptr) {
+    is_draining_ = true;
+  }
+  was_listed_ = listed != nullptr;
 }
 
 void Identity::add_founders(std::set<std::string> founders) {

@@ -34,8 +34,8 @@ class Identity {
   // The rescues that the server knows of (net/lineage.h). Each save includes them.
   const pb::Lineage& lineage() const { return lineage_; }
   void set_lineage(const pb::Lineage& lineage) { lineage_ = lineage; }
-  // As of the last directory that listed this server. The planner forgets a drained server that has
-  // stopped, and would take it for a new one if it did not say so.
+  // Whether the server that has this disk was drained. The planner forgets a drained server that
+  // has stopped, and would take it for a new one at that address if it did not say so.
   bool is_draining() const { return is_draining_; }
 
   // The founders' addresses that are on the disk (control/founding.h). They stay there until the
@@ -76,6 +76,8 @@ class Identity {
   uint32_t format_ = format_for(kOldestFeatureLevel);
   pb::Lineage lineage_;
   bool is_draining_ = false;
+  // The last directory listed this server.
+  bool was_listed_ = false;
   bool claimed_ = false;
   bool may_lack_spare_ = false;
   bool is_writing_first_spare_ = false;

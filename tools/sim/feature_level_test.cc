@@ -64,6 +64,19 @@ TEST_F(FeatureLevelStory, AMemberThatIsAwayHoldsItBack) {
   expect_level_after_a_while(kOldestFeatureLevel);
 }
 
+TEST_F(FeatureLevelStory, SoDoesOneThatHasBeenReplacedUntilItIsDrained) {
+  for (SimulatedServer& server : cluster.servers()) {
+    server.settings.control_plane.placement.forget_after = 45s;
+  }
+  for (size_t i = 0; i < 3; i++) restart(cluster.servers()[i], kNewestFeatureLevel);
+  cluster.servers()[3].kill();
+  cluster.wait(1min);
+  expect_level_after_a_while(kOldestFeatureLevel);
+  EXPECT_NE(cluster.status().to_text().find("until server3:1 can offer"), std::string::npos);
+  EXPECT_EQ(cluster.drain(cluster.servers()[3]), "");
+  expect_level_after_a_while(kNewestFeatureLevel);
+}
+
 // A full simulated disk saves no identity, and so cannot be marked with the new level.
 TEST_F(FeatureLevelStory, ADiskThatWasFullBeforehandHoldsNoGroupBack) {
   ASSERT_TRUE(alice.put("seat", "alice").ok());

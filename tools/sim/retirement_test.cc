@@ -2,6 +2,7 @@
 // must neither wait for it nor go wrong.
 #include <gtest/gtest.h>
 
+#include "base/known_issue.h"
 #include "base/probes.h"
 #include "home/group_state_machine.h"
 #include "sim/testing.h"
@@ -135,6 +136,40 @@ TEST_F(Retirement, ASourceWhoseOffersWereLostTakesItsSliceBack) {
   ASSERT_TRUE(cluster.begin_move(seats, doomed));
   ASSERT_TRUE(cluster.wait_for(offers));
   shrink();
+  EXPECT_TRUE(bob.get("seat map").ok());
+  expect_all_to_be_well(cluster);
+}
+
+// Only the leader of group 0 says what has become of such a slice.
+TEST_F(Retirement, KnownIssueASliceForARetiredGroupIsServedWithoutGroupZero) {
+  const Trap& offers = cluster.intercept([&](const Message& message) {
+    return is_offer(message) && GroupId{message.move().to_group()} == doomed;
+  });
+  ASSERT_TRUE(cluster.begin_move(seats, doomed));
+  ASSERT_TRUE(cluster.wait_for(offers));
+  std::optional<GroupId> leaderless = kFirstGroup;
+  cluster.intercept([&](const Message& message) {
+    return is_replication(message) && GroupId{message.replication().group()} == leaderless;
+  });
+  std::deque<SimulatedAdmin> operators;
+  for (SimulatedServer* leaver : leavers) {
+    operators.emplace_back(cluster.world(), "drainer" + std::to_string(operators.size()))
+        .begin(
+            {.cluster = cluster.addresses()},
+            [leaver](auto& admin, auto done) { admin.drain(leaver->address(), nullptr, done); },
+            [](const auto&) {});
+  }
+  ASSERT_TRUE(cluster.wait_until(
+      [&] { return balance::find_group(cluster.directory(), doomed) == nullptr; }));
+  cluster.wait(3s);
+  leaderless = kTopGroup;
+  cluster.leader_of(kTopGroup).kill();
+  EXPECT_KNOWN_ISSUE("E15-keys-stay-sealed", bob.get("seat map").ok());
+  leaderless.reset();
+  for (SimulatedServer& server : cluster.servers()) {
+    if (!server.running()) server.start();
+  }
+  cluster.wait(15s);
   EXPECT_TRUE(bob.get("seat map").ok());
   expect_all_to_be_well(cluster);
 }
