@@ -54,16 +54,18 @@ std::optional<int64_t> shift_for(const pb::PresentTime& source, Leadership& targ
   // The last stamp may be beyond every vote, if it was reckoned over members that were paused.
   const auto beyond_ms = static_cast<int64_t>(std::max(target.present_ms(), *start_ms) - *start_ms);
   // A time is rounded down, so the target's may be a millisecond further on.
-  int64_t shift_ms = static_cast<int64_t>(*start_ms) + 1 -
+  int64_t shift_ms = static_cast<int64_t>(*start_ms) + 1 + beyond_ms -
                      static_cast<int64_t>(std::min(source.earliest_ms(), kLatestExpiryMs));
   if (source.is_synchronised() && present_time_of(target).is_synchronised()) {
     const int64_t by_walls_ms =
         std::clamp<int64_t>(source.wall_lead_ms(), -net::kFarthestMs, net::kFarthestMs) -
         least_wall_lead_ms(target);
+    // Leads compare votes. A further move would count from a last stamp that is beyond those.
+    const auto beyond_votes_ms = static_cast<int64_t>(
+        target.present_ms() - std::min(target.clocks().earliest_ms(), *start_ms));
     // Wall clocks may only narrow what has been measured, since one of them may be wrong.
-    shift_ms = std::min(shift_ms, by_walls_ms);
+    shift_ms = std::min(shift_ms, by_walls_ms + beyond_votes_ms);
   }
-  shift_ms += beyond_ms;
   // An end that is a moment too late is not worth changing.
   if (shift_ms <= 0 && shift_ms >= -kClockToleranceMs) return 0;
   RT_REACHED("time: a move shifted its holds");
