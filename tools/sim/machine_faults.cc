@@ -81,9 +81,8 @@ void ambush(Nemesis& nemesis, SimulatedServer& server, size_t bytes, Instant giv
     server.cut_power();
     return nemesis.restart_later(server);
   }
-  nemesis.cluster.world().scheduler.after(nemesis.model.disk.max_latency, [=, &nemesis, &server] {
-    ambush(nemesis, server, bytes, give_up_at);
-  });
+  nemesis.after(nemesis.model.disk.max_latency,
+                [=, &nemesis, &server] { ambush(nemesis, server, bytes, give_up_at); });
 }
 
 bool cut_power_in_mid_write(Nemesis& nemesis) {
