@@ -1,6 +1,6 @@
 # With one member over 270 ms away, one death stopped every key
 
-**Status: partly fixed.** Keys are now served across a round trip of 400 ms. Beyond an election timeout they are not. No answer was wrong.
+**Status: fixed** (part of E15). Keys are served across a round trip of 1 s. No answer was wrong.
 
 ## How it showed
 
@@ -30,15 +30,19 @@ A home that is cut off takes writes, which then end in doubt or are retried, for
 
 ## Tests
 
-`OneFarServer.MakesAMajorityThoughEachLeaseIsOverWhenItsAnswerComes` and `OneFarServer.MakesAMajorityFromFurtherStill` fail without the fix. `OneFarServer.KnownIssueMakesAMajorityFromBeyondAnElectionTimeout` is expected to fail.
+`OneFarServer.MakesAMajorityThoughEachLeaseIsOverWhenItsAnswerComes` and `OneFarServer.MakesAMajorityFromFurtherStill` fail without the fix. So do `…FromBeyondAnElectionTimeout` and `…FromASecondAway` without the second fix below.
 In the tester's case on real processes, at 280 and 400 ms, writes and reads took under a second.
 
-To go further, election timeouts would have to grow with the round trip, on all members alike. That was not tried.
+## Beyond an election timeout
+
+A grant that comes after its ballot has timed out measures the round trip, up to 3 s. The candidate gives its next rounds that much longer, and as leader waits that much longer for a quorum, until one answers quickly. No lease grows, and members need not agree on any of this.
+
+Two attempts fell short. With only pre-votes measured, a successor that had been told to stand skipped its pre-vote, and the two servers handed the group back and forth. Then the return to the wanted leader timed out again and again, so such a leader now begins no transfer that cannot end in time.
 
 ## Attempt to break it
 
 With one server dead and another 280 or 400 ms away from the start, every write, read, hold and scan of ten clients was served. In 295,000 recorded calls with a far member, while the near ones were killed, paused and cut off, every key was linearizable and no hold ended early. Some holds were seen up to 1.3 s late in the run that also froze machines with their clocks, and none in the other. If a server's round trip grows while the cluster runs, calls are refused as overloaded for a while (25 s at 200 ms), though `status` says serving; that was so before the fix too.
 
-## Known issue
+## Limit
 
-If a group needs a member whose round trip is over about half a second, as when a near one has died, its keys are not served until the near one is back. Above 270 ms they are served, but `roamtree_group_serving` is 0, and repairs and drains may wait. No answer is wrong. Keep servers within 250 ms of each other.
+Above 270 ms keys are served, but `roamtree_group_serving` is 0, and repairs and drains may wait.

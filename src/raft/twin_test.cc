@@ -516,5 +516,22 @@ TEST(Generations, NeverFallThoughTheTableIsTrimmedAndMerged) {
   }
 }
 
+// A tells of starts at both addresses that got no further than asking it.
+TEST_F(Twin, KnownIssueTwoSoundReplicasThatAreSupersededAtOnceCarryOn) {
+  ASSERT_TRUE(group.commit("precious"));
+  Generations later = raft(A).generations();
+  for (const PeerId id : {B, C}) later.raise(id, Generation{raw(later.of(id)) + 1});
+  pb::RaftMessage news;
+  news.set_term(raw(raft(A).term()));
+  news.set_generation(raw(raft(A).generation()));
+  *news.mutable_generations() = to_proto(later);
+  for (const PeerId id : {B, C}) {
+    raft(id).receive(A, news, clock(id));
+    ASSERT_TRUE(raft(id).is_superseded());
+  }
+  group.run_for(10s);
+  EXPECT_KNOWN_ISSUE("E15-members", group.await_leader(10s));
+}
+
 }  // namespace
 }  // namespace roamtree::raft::testing

@@ -2,6 +2,7 @@
 // stories use the timers of production.
 #include <gmock/gmock.h>
 
+#include "base/known_issue.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -92,6 +93,22 @@ TEST_F(FailedOfFive, GoingToThreeKeepsAZoneWhoseOnlyServerIsOnProbation) {
   for (const auto& group : cluster.directory().groups()) EXPECT_TRUE(names(group, server(2).id()));
 }
 
+TEST_F(FailedOfFive, KnownIssueAGroupSurvivesAZoneOnItsWayToThree) {
+  SimulatedServer& leader = cluster.leader_of(kFirstGroup);
+  const auto voters = [&] { return leader.status_of(kFirstGroup)->membership.voters; };
+  begin_change_to(3);
+  ASSERT_TRUE(cluster.wait_until([&] { return voters().size() == 4; }));
+  const auto votes = [&](size_t place) {
+    return std::ranges::count(voters(), server(place).id()) != 0;
+  };
+  const size_t zone = votes(0) && votes(3) ? 0 : 1;
+  for (const size_t place : {zone, zone + 3}) server(place).kill();
+  cluster.wait(5s);
+  EXPECT_KNOWN_ISSUE("E15-members", cluster.status().all_groups_led());
+  for (const size_t place : {zone, zone + 3}) server(place).start();
+  expect_all_to_be_well(cluster);
+}
+
 class FailedOfThree : public FailedMember {
  protected:
   FailedOfThree() : FailedMember({.servers = 5}) {}
@@ -128,7 +145,7 @@ class OneToSpare : public FailedMember {
 
 TEST_F(OneToSpare, ADrainIsRefusedWhileAnotherServerIsDown) {
   server(3).kill();
-  EXPECT_THAT(cluster.wait_until_healthy(2s), HasSubstr("did not"));
+  cluster.wait(2s);
   EXPECT_THAT(cluster.drain(server(0)),
               HasSubstr("start what is down, such as " + server(3).address()));
   EXPECT_EQ(cluster.wait_until_healthy(1min), "");

@@ -164,7 +164,7 @@ TEST_F(Retirement, KnownIssueASliceForARetiredGroupIsServedWithoutGroupZero) {
   cluster.wait(3s);
   leaderless = kTopGroup;
   cluster.leader_of(kTopGroup).kill();
-  EXPECT_KNOWN_ISSUE("E15-keys-stay-sealed", bob.get("seat map").ok());
+  EXPECT_KNOWN_ISSUE("E15-members", bob.get("seat map").ok());
   leaderless.reset();
   for (SimulatedServer& server : cluster.servers()) {
     if (!server.running()) server.start();
