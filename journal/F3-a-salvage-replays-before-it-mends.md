@@ -21,10 +21,12 @@ It named the keys of every `atomic`. Now it follows which writes read a lost or 
 ## What is left
 
 A transfer lies between two checkpoints. The earlier copy has lost the payer's leaf, and all later ones the payee's. No leaf is lost everywhere, but the log holds no results, and no copy has the balance that decided the transfer.
-`Mending.NamesARowThatEveryCopyWouldHaveToGuess` shows that the payee is named. The outcome could sometimes be read from a later copy's retry record; that was not built.
+`Mending.NamesARowThatEveryCopyWouldHaveToGuess` shows that the payee is named, and is expected to fail on its value.
+The outcome could sometimes be read from a later copy's retry record. That was not built: a session's records go once they are acknowledged, and a record does not say which of a request's logged attempts ran.
 Servers of 0.7.0 neither ask nor reply, so their copies are used in the old order.
 
 ## Tests
 
 `tools/sim/mending_test.cc` checks rows and retries against an exact model. Also `Salvage.ARetryOfAWriteThatWasLeftOutDoesNotRunAgain` and `test_a_logged_refill_does_not_replace_the_rows_of_a_damaged_leaf`.
+`Filling.*` aim a restart, read errors and a second rescue at the step Fill, which three older stories no longer reach.
 The first stories spoilt the request ID table by mistake, since its lone leaf covers every key too.

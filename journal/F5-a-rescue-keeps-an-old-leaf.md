@@ -18,5 +18,14 @@ A copy that has only borrowed from such a store must not tie with it. So it repo
 
 Test: `Mending.ACopyWithALostLeafIsPreferredToOneWithAnOldLeaf`.
 
-**Still open:** if every copy has dropped a write and the checkpoints differ, versions cannot show a leaf to be old that changed between them. Its rows may go back, marked `STALE`, as in 0.7.0.
-Preferring a copy that has found one of its old nodes would help, but it may hold a second, so it needs a rank of its own and a new field in the answer. That was not built.
+## A leaf that changed between the checkpoints
+
+If every copy had dropped a write, no stored version showed that such a leaf was old in the latest copy.
+Now a donor first replays its log to the asker's checkpoint, and lists the versions that this gives. It does so only if it has drawn exactly as many versions as the asker has, since a replay that went astray would condemn sound leaves.
+Among copies that may hold old nodes, the one with the latest checkpoint is the base, since all the others have checked it.
+
+The first attempt failed its script: all copies compared versions before any was mended, so every donor replayed over a hole. Now they take both steps in the order of their checkpoints.
+Preferring a copy that has found one of its old nodes was rejected, since it may hold a second.
+If no donor's replay is exact, because its own damage decided a write, the old leaf can still pass as `STALE`. That is what is left of [F3](F3-a-salvage-replays-before-it-mends.md).
+
+Test: `Mending.AnOldLeafIsFoundThoughItChangedBetweenTheCheckpoints`.

@@ -12,3 +12,12 @@ Orphans are never deleted, so they may be very old. Those from before the last s
 An orphan that cannot be read holds the rescue up, and is named.
 
 Test: `Rescue.TakesKeysThatNoGroupHoldsFromTheLatestOrphan`, which also cuts the rescue short between two pieces.
+
+## Two mistakes of this fix
+
+A tester of backups found both.
+
+- The refill read rows and never pins, as in [F7](F7-backup-orphans-leaves-out-rows.md), so it left out parts of confirmed atomics. It now applies the pins that any frozen group or any orphan has committed, and marks the others `DOUBTFUL`.
+- It printed `restore --only-absent` for those ranges, so the orphans' old rows shut out a newer backup's. It now prints `--replace`, and says when to run that.
+
+Test: `Rescue.CompletesAWriteThatASoundGroupCommittedAndAnOrphanHasPinned`.

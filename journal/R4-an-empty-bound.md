@@ -7,3 +7,5 @@
 - **Cause.** An empty flag could not be told from none.
 - **Fix.** The flags' parser refuses it. `verify` printed such bounds in its remedy, and now shares the line that `rescue` prints.
 - **Test.** `test_an_empty_bound_or_a_time_that_has_not_come_is_refused`.
+
+`backup` still took an empty bound for an open one, so a later `restore --replace` of its file reached other keys. It now refuses that too, and the same test shows it.

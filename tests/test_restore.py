@@ -70,6 +70,7 @@ def test_an_empty_bound_or_a_time_that_has_not_come_is_refused(cluster, key, sav
     for flags, words in (["--to", ""], "empty"), (["--from="], "empty"), (["--at", time.time() + 3600], "not come"):
         assert_one_sentence(cluster("restore", saved, "--replace", *flags, expect=BAD_INPUT), words)
     assert cluster("get", key + "sale").stdout == "later\n"
+    assert_one_sentence(cluster("backup", saved, "--to", "", expect=BAD_INPUT), "empty")
 
 
 @contextlib.contextmanager
@@ -137,6 +138,37 @@ def test_a_repeat_brings_back_no_deleted_key_though_its_keys_have_moved(halted, 
     assert cluster("dump", *PATIENTLY).stdout == lines(MANY[1:])
 
 
+@pytest.mark.parametrize("flags", [[], ["--only-absent"]])
+def test_a_repeat_leaves_out_the_keys_that_were_restored_ahead_of_it(halted, tmp_path, flags):
+    cluster, job = halted
+    job.kill()
+    cluster("restore", tmp_path / "backup", "--from", "09990", *flags, *PATIENTLY)
+    for key in "00000", "09999":
+        cluster("delete", key, *PATIENTLY)
+    cluster("restore", tmp_path / "backup", *flags, *PATIENTLY)
+    assert cluster("dump", *PATIENTLY).stdout == lines(MANY[1:-1])
+
+
+@pytest.mark.parametrize("halted", [["--replace"]], indirect=True)
+def test_a_restore_that_loses_some_keys_writes_to_none(halted, tmp_path):
+    cluster, job = halted
+    cluster("restore", tmp_path / "backup", "--replace", "--to", "00001", *PATIENTLY)
+    cluster("put", "09999", "sold", *PATIENTLY)
+    job.send_signal(signal.SIGCONT)
+    assert job.wait(TIMEOUT_S) == BAD_INPUT
+    assert cluster("get", "09999", *PATIENTLY).stdout == "sold\n"
+
+
+@pytest.mark.parametrize("halted", [["--replace"]], indirect=True)
+def test_a_retry_does_not_confirm_a_sale_that_was_made_during_a_replace(halted):
+    cluster, job = halted
+    sale = "insert", "09999", "ann", "--request-id", request_id(), *PATIENTLY
+    cluster(*sale)
+    job.send_signal(signal.SIGCONT)
+    assert job.wait(TIMEOUT_S) == DONE
+    cluster(*sale, expect=UNKNOWN)
+
+
 def test_a_refill_of_some_keys_is_no_repeat_and_a_dry_run_knows_which_is(halted, tmp_path):
     cluster, job = halted
     job.kill()
@@ -197,8 +229,8 @@ def test_a_restored_range_bars_exactly_the_writes_that_name_its_keys(new_cluster
     main("backup", tmp_path / "backup", "--from", "event7/", "--to", "event70", *PATIENTLY)
     for cluster in main, spread, whole:
         cluster("restore", tmp_path / "backup", "--replace", *PATIENTLY)
-        # The first cluster has the write's retry record.
-        cluster("atomic", "-", *same_id, stdin=steps, **({} if cluster is main else {"expect": UNKNOWN}))
+        # The first cluster has the write's retry record, in a group that holds none of the range.
+        cluster("atomic", "-", *same_id, stdin=steps, expect=UNKNOWN)
         assert cluster("get", "event7/sold", *PATIENTLY).stdout == "1\n"
         cluster("insert", "event8/seat", "sold", *same_id)
         cluster("atomic", "-", "--request-id", request_id(), *PATIENTLY, stdin=steps)

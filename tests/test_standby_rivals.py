@@ -201,6 +201,15 @@ def test_a_standby_is_not_backed_up_and_runs_no_retry_after_a_rescue(new_cluster
     standby(*sale, expect=UNKNOWN)
 
 
+def test_a_retry_does_not_confirm_a_sale_that_a_replace_undid_beside_a_standby(new_cluster, folder):
+    standby = new_cluster()
+    standby("restore", folder, "--replace", "--new-standby", "--to", "event2", *PATIENTLY)
+    sale = "insert", "event3", "ann", "--request-id", request_id(), *PATIENTLY
+    standby(*sale)
+    standby("restore", folder, "--replace", *PATIENTLY)
+    standby(*sale, expect=UNKNOWN)
+
+
 def test_no_feeder_supersedes_a_takeover(new_cluster, tmp_path):
     main, standby = new_cluster(), new_cluster()
     with following("backup", tmp_path, main) as follower:
@@ -276,6 +285,18 @@ def test_a_restore_that_was_interrupted_before_an_upgrade_is_still_unfinished(ne
 
 
 @needs_last_release
+def test_a_standby_of_the_last_releases_command_takes_no_write_until_its_takeover(new_cluster, folder):
+    standby, keys = new_cluster(), ("--from", "e", "--to", "f", *PATIENTLY)
+    standby("put", "other", "row", *PATIENTLY)
+    standby("restore", folder, "--replace", "--new-standby", *keys, program=LAST)
+    sale = "insert", "event3", "sold", *PATIENTLY
+    assert "standby" in standby(*sale, expect=REFUSED).stderr
+    standby("delete", "other", *PATIENTLY)
+    standby("restore", folder, *keys, program=LAST)
+    standby(*sale)
+
+
+@needs_last_release
 def test_no_feeder_undoes_a_restore_by_the_last_releases_command(new_cluster, tmp_path):
     main, spare = new_cluster(), new_cluster()
     main("put", "seat", "free", *PATIENTLY)
@@ -321,8 +342,7 @@ def test_a_feeder_outlives_the_upgrade_of_its_standby(new_fleet, new_cluster, tm
         upgrade(standby)
         main("put", "seat", "sold", *PATIENTLY)
         feeder.catch_up()
-        if program == ROAMTREE:
-            wait_until(lambda: "standby" in standby("delete", "absent", expect=None).stderr)
-            standby("put", "seat", "other", "--timeout", 1, program=LAST, expect=None)
+        wait_until(lambda: "standby" in standby("delete", "absent", expect=None).stderr)
+        standby("put", "seat", "other", "--timeout", 1, program=LAST, expect=None)
     standby("restore", folder, *PATIENTLY)
     standby("delete", "seat", "--if-value", "sold", *PATIENTLY)

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <set>
 #include <tuple>
 #include <utility>
 
@@ -180,11 +181,13 @@ std::vector<const GroupSalvage::Copy*> GroupSalvage::ranking() const {
   std::ranges::stable_sort(ranked, std::greater(), [&](const Copy* copy) {
     // A copy that ends beyond the path is on a branch that was never committed.
     const bool is_astray = path && copy->usable_end() > path->end();
-    // The later its checkpoint, the fewer writes it had to guess at.
+    // The later its checkpoint, the fewer writes it had to guess at, and the more copies have
+    // checked its nodes' versions.
+    const bool is_flawed = copy->has_holes() || copy->answer->may_hold_old_nodes();
     const LogEnd checkpoint = checkpoint_of(*copy->answer).value_or(LogEnd{});
     // A hole can be filled, but nothing tells where an old node is.
     return std::tuple(!is_astray, copy->usable_end(), !copy->answer->may_hold_old_nodes(),
-                      !copy->has_holes(), copy->has_holes() ? checkpoint : LogEnd{},
+                      !copy->has_holes(), is_flawed ? checkpoint : LogEnd{},
                       copy->answer->nodes_add_up(), copy->answer->doubtful().empty());
   });
   return ranked;
@@ -248,20 +251,28 @@ GroupSalvage::next_question() const {
   std::ranges::stable_sort(donors, {},
                            [](const Copy* copy) { return copy->answer->may_hold_old_nodes(); });
 
-  for (const auto topic : {pb::MendingQuestion::VERSIONS, pb::MendingQuestion::ROWS}) {
-    for (const Copy* asker : askers) {
-      if (asker->answer->nodes_add_up()) continue;
-      const auto& questions = asker->answer->questions();
-      for (const Copy* donor : donors) {
-        const auto found = std::ranges::find_if(questions, [&](const pb::MendingQuestion& each) {
-          return each.topic() == topic && (each.donor() == name_of(*donor) || each.donor() == 0);
-        });
-        if (donor == asker || found == questions.end() || found->is_settled()) continue;
-        pb::MendingQuestion question = *found;
-        question.set_asker(name_of(*asker));
-        question.set_donor(name_of(*donor));
-        return std::pair(donor, question);
-      }
+  // A copy finds its old nodes before it lends rows, and is mended before it replays its log to
+  // check a later checkpoint.
+  std::set<std::tuple<LogEnd, pb::MendingQuestion::Topic, const Copy*>> turns;
+  for (const Copy* asker : askers) {
+    if (asker->answer->nodes_add_up()) continue;
+    for (const auto topic : {pb::MendingQuestion::VERSIONS, pb::MendingQuestion::ROWS}) {
+      turns.emplace(checkpoint_of(*asker->answer).value_or(LogEnd{}), topic, asker);
+    }
+  }
+  for (const auto& turn : turns) {
+    const pb::MendingQuestion::Topic topic = std::get<1>(turn);
+    const Copy* asker = std::get<2>(turn);
+    const auto& questions = asker->answer->questions();
+    for (const Copy* donor : donors) {
+      const auto found = std::ranges::find_if(questions, [&](const pb::MendingQuestion& each) {
+        return each.topic() == topic && (each.donor() == name_of(*donor) || each.donor() == 0);
+      });
+      if (donor == asker || found == questions.end() || found->is_settled()) continue;
+      pb::MendingQuestion question = *found;
+      question.set_asker(name_of(*asker));
+      question.set_donor(name_of(*donor));
+      return std::pair(donor, question);
     }
   }
   return std::nullopt;

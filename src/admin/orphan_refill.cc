@@ -6,6 +6,7 @@
 #include <ranges>
 #include <tuple>
 
+#include "admin/committed_pins.h"
 #include "routing/routes.h"
 
 namespace roamtree::admin {
@@ -28,6 +29,7 @@ OrphanRefill::OrphanRefill(const AdminTask::Context& context, Era era, KeyRanges
   const auto first = frozen.find(kFirstGroup);
   if (first != frozen.end() && first->second.takes_refills()) rest_ = std::move(unclaimed);
   for (const pb::RescueAnswer& answer : std::views::values(frozen)) {
+    committed_intents_.insert(answer.committed_intents().begin(), answer.committed_intents().end());
     for (const pb::RescueAnswer::Claim& claim : answer.claims()) {
       least_epoch_ = std::max(least_epoch_, first_of(era_of(claim.epoch())));
     }
@@ -72,6 +74,7 @@ bool OrphanRefill::receive(PeerId from, const pb::SalvageAnswer& answer) {
     return false;
   }
   source.answer = answer;
+  committed_intents_.insert(answer.committed_intents().begin(), answer.committed_intents().end());
   const auto has_answered = [](const auto& each) { return each.second.answer.has_value(); };
   if (std::ranges::all_of(sources_, has_answered)) choose_piece();
   return true;
@@ -90,6 +93,11 @@ void OrphanRefill::choose_piece() {
   piece_ = best->orphan_rows();
   piece_->mutable_rows()->mutable_range()->set_high(range.high);
   append(refilled_, range);
+  apply_pins(best->pins(), committed_intents_, *piece_->mutable_rows());
+  for (const pb::Pin& pin : best->pins()) {
+    if (!range.contains(pin.key()) || committed_intents_.contains(pin.intent())) continue;
+    doubtful_ = union_of(doubtful_, {{pin.key(), successor_of(pin.key())}});
+  }
   send_requests();
 }
 

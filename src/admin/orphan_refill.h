@@ -11,6 +11,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "admin/task.h"
@@ -31,6 +32,8 @@ class OrphanRefill {
   bool is_done() const { return rest_.empty(); }
   // The keys that group 1 has been asked to take.
   const KeyRanges& refilled() const { return refilled_; }
+  // Those of them that a write would have changed whose commit no group and no orphan has.
+  const KeyRanges& doubtful() const { return doubtful_; }
   // A sentence about a server that holds this up, or "".
   std::string obstacle() const;
 
@@ -50,6 +53,8 @@ class OrphanRefill {
   uint64_t least_epoch_ = 0;
   KeyRanges rest_;
   KeyRanges refilled_;
+  KeyRanges doubtful_;
+  std::set<uint64_t> committed_intents_;
   // Every server that has been seen running, by its address.
   std::map<std::string, Source> sources_;
   std::string leader_;

@@ -22,8 +22,8 @@ struct Step {
 
 }  // namespace
 
-std::string restore_command(const KeyRange& range) {
-  std::string command = "roamtree restore BACKUP --only-absent --escaped";
+std::string restore_command(const KeyRange& range, std::string_view mode) {
+  std::string command = fmt::format("roamtree restore BACKUP {} --escaped", mode);
   for (const auto& [flag, key] : {std::pair("from", range.low), std::pair("to", range.high)}) {
     if (key.empty()) continue;
     command += fmt::format(" --{}='{}'", flag, absl::StrReplaceAll(escape(key), {{"'", "\\x27"}}));

@@ -51,6 +51,6 @@ std::string in_words(const KeyRange& range);
 // A line with the command that restores the range, quoted for a shell.
 std::string how_to_refill(const KeyRange& range);
 // The command in that line, for a shell, whatever bytes the keys hold.
-std::string restore_command(const KeyRange& range);
+std::string restore_command(const KeyRange& range, std::string_view mode = "--only-absent");
 
 }  // namespace roamtree::admin

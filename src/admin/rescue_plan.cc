@@ -80,7 +80,12 @@ std::vector<std::string> RescuePlan::losses() const {
   for (const KeyRange& range : from_orphans) {
     lines.push_back(fmt::format("STALE: the keys {} came from an orphan that may be out of date.",
                                 in_words(range)));
-    lines.push_back(how_to_refill(range));
+    lines.push_back("  If a backup is newer, and before you let clients in: " +
+                    restore_command(range, "--replace"));
+  }
+  for (const KeyRange& range : pinned_in_orphans) {
+    lines.push_back(fmt::format(
+        "DOUBTFUL: the keys {} may lack their part of a write of several keys.", in_words(range)));
   }
   for (const auto& [group, range] : overruled) {
     lines.push_back(

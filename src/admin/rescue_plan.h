@@ -70,6 +70,8 @@ struct RescuePlan {
   KeyRanges unclaimed;
   // Those that no group held, but an orphan did.
   KeyRanges from_orphans;
+  // Those of them on which a write of unknown outcome was under way.
+  KeyRanges pinned_in_orphans;
   // The keys that a group may have served until now, and that another keeps.
   std::vector<std::pair<GroupId, KeyRange>> overruled;
 

@@ -28,6 +28,7 @@
 #include "admin/task.h"
 #include "balance/layout.h"
 #include "balance/settlement.h"
+#include "group/marks.h"
 #include "net/lineage.h"
 #include "routing/routes.h"
 
@@ -127,6 +128,7 @@ class RescueTask final : public AdminTask {
     era_ = era;
     id_ = net::rescue_id(era, static_cast<uint32_t>(context_.random.next()));
     clocks_agree_ = now.has_value();
+    began_ms_ = now ? to_unix_ms(*now) : 0;
     return true;
   }
 
@@ -317,6 +319,9 @@ class RescueTask final : public AdminTask {
       return query.set_nonce(id_);
     }
     settlements_ = balance::settle(frozen_, recorded_routes_);
+    if (FeatureLevel{context_.survey.directory().feature_level()} >= kOrphanRefills) {
+      tell_of_unfinished_writes(*settlements_);
+    }
     unclaimed_ = routing::to_ranges(settlements_->at(kFirstGroup).emptied());
     refill_.emplace(context_, *era_, unclaimed_, frozen_);
     // If this run is cut short, the next finds an owner for those that have been refilled.
@@ -328,12 +333,22 @@ class RescueTask final : public AdminTask {
     announce_losses();
   }
 
+  void tell_of_unfinished_writes(std::map<GroupId, pb::Settlement>& settlements) const {
+    auto& committed = *settlements.at(kTopGroup).mutable_committed_intents();
+    for (const auto& [group, answer] : frozen_) {
+      committed.MergeFrom(answer.committed_intents());
+      if (group != kTopGroup) settlements.at(group).set_forgotten_until_ms(began_ms_);
+    }
+    committed.Truncate(std::min(committed.size(), group::kMostRescuedCommits));
+  }
+
   // Advances the refill, after which the settlement empties only the rest.
   bool has_refilled(const ClusterStatus& status) {
     if (!refill_) return true;
     refill_->surveyed(status);
     if (!refill_->is_done()) return false;
     plan_.from_orphans = refill_->refilled();
+    plan_.pinned_in_orphans = refill_->doubtful();
     plan_.unclaimed = difference_of(unclaimed_, plan_.from_orphans);
     if (const auto first = settlements_->find(kFirstGroup); first != settlements_->end()) {
       *first->second.mutable_emptied() = routing::to_routes(plan_.unclaimed);
@@ -370,7 +385,11 @@ class RescueTask final : public AdminTask {
   }
 
   void settle(const ClusterStatus& status) {
+    // The groups drop their commit records once the others serve, so group 0 takes the list first.
+    const auto top = settlements_->find(kTopGroup);
+    const bool awaits_top = top != settlements_->end() && !top->second.committed_intents().empty();
     for (const ClusterStatus::Group& group : status.groups) {
+      if (awaits_top && group.id != kTopGroup) continue;
       const auto settlement = settlements_->find(group.id);
       if (settlement == settlements_->end() || group.leader.empty()) continue;
       *step_for(group.id, group.leader).mutable_settle() = settlement->second;
@@ -409,6 +428,8 @@ class RescueTask final : public AdminTask {
   std::optional<Era> era_;
   uint64_t id_ = 0;
   bool clocks_agree_ = true;
+  // By most clocks.
+  uint64_t began_ms_ = 0;
   // The servers that have stored the ID.
   std::set<std::string> notified_;
   // Only if there is nothing else to rescue.

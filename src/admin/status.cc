@@ -310,8 +310,8 @@ std::string ClusterStatus::to_text() const {
     text += describe_topology() + "\n";
   }
   if (last_instant_age) {
-    text += fmt::format("The last instant for a backup or a watch was taken {} s ago.\n",
-                        *last_instant_age / 1s);
+    text +=
+        fmt::format("The last instant for a backup was taken {} s ago.\n", *last_instant_age / 1s);
   }
   if (standby_lag) {
     text += fmt::format("It is a standby, and {} s behind.\n", *standby_lag / 1s);

@@ -147,7 +147,7 @@ struct ClusterStatus {
   std::vector<Server> servers;
   std::vector<Group> groups;
   pb::Topology topology;
-  // How long ago the last mark was made, for a backup or a watch (home/marks/mark_coordinator.h).
+  // How long ago the last mark was made that a backup asked for (home/marks/mark_coordinator.h).
   std::optional<std::chrono::milliseconds> last_instant_age;
   // If the cluster is a standby, the age of the instant that it holds (cli/standby.h).
   std::optional<std::chrono::milliseconds> standby_lag;

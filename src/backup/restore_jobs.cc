@@ -29,6 +29,8 @@ const Job* find_in(const auto& jobs, const auto& matches) {
 
 bool overlap(const Job& one, const Job& other) { return keys_of(one).overlaps(keys_of(other)); }
 
+KeyRange first_keys_of(const Job& job) { return {job.first_low(), job.first_high()}; }
+
 // What is left of a job that loses some keys belongs to no process.
 void take_keys(const KeyRange& keys, pb::RestoreRecord& record) {
   google::protobuf::RepeatedPtrField<Job> jobs;
@@ -90,7 +92,7 @@ bool is_repeat_of(const Job& job, const RestoreWish& wish) {
 
 // For a range that holds keys, and is to keep them.
 Judgement judge_repeat(const pb::RestoreRecord& record, const RestoreWish& wish, const Job& first) {
-  KeyRanges uncovered = {keys_of(wish.job)};
+  KeyRanges uncovered = difference_of({keys_of(wish.job)}, keys_finished_for(first, record));
   for (const Job& job : record.jobs()) {
     if (job.id() == first.id() && job.phase() == first.phase() && have_one_instant(job, first)) {
       uncovered = difference_of(uncovered, {keys_of(job)});
@@ -105,16 +107,23 @@ Judgement judge_repeat(const pb::RestoreRecord& record, const RestoreWish& wish,
   if (uncovered.empty() && !is_refill && is_repeat_of(first, wish)) {
     return {first.phase() == Job::ENDING ? Verdict::kEnd : Verdict::kResume, &first};
   }
+  // Another backup may have refilled some of the job's keys. The job still knows the rest.
+  const bool is_repeat = !is_refill && first.id() != 0 && first.phase() == Job::RESTORING &&
+                         is_repeat_of(first, wish) && first_keys_of(first) == keys_of(wish.job);
   // Whoever names a time, or gives a plain scan, asks for those rows beside whatever is there.
   const auto is_in_the_way = [&](const Job& job) {
+    if (is_repeat && job.id() == first.id()) return false;
     const bool is_meant =
         wish.job.at_ms() != 0 ||
         (!wish.is_folder && (wish.job.time_ms() == 0 || have_one_instant(job, wish.job)));
+    // But a replacement from the same backup would end with the old rows still there.
+    const bool is_slip = job.replaces() && job.series() == wish.job.series();
     return overlap(job, wish.job) && job.phase() != Job::ENDING &&
-           !(wish.mode == Mode::kOnlyAbsent && is_meant);
+           (wish.mode != Mode::kOnlyAbsent || !is_meant || is_slip);
   };
   const Job* unfinished = find_in(record.jobs(), is_in_the_way);
-  return {unfinished != nullptr ? Verdict::kUnfinished : Verdict::kBegin, unfinished};
+  if (unfinished != nullptr) return {Verdict::kUnfinished, unfinished};
+  return is_repeat ? Judgement{Verdict::kResume, &first} : Judgement{Verdict::kBegin};
 }
 
 // With kBegin, the job is one that is superseded.
@@ -134,7 +143,10 @@ Judgement judge(const pb::RestoreRecord& record, const RestoreWish& wish,
                              asks_to_take_over(wish, *standby))) {
     return judge_over_standby(wish, *standby);
   }
-  const Job* first = find_in(record.jobs(), overlaps);
+  const Job* first = find_in(record.jobs(), [&](const Job& job) {
+    return overlaps(job) && first_keys_of(job) == keys_of(wish.job);
+  });
+  if (first == nullptr) first = find_in(record.jobs(), overlaps);
   if (first == nullptr || wish.mode == Mode::kReplace || facts.is_empty) {
     return {Verdict::kBegin, first};
   }
@@ -159,6 +171,12 @@ Job job_for(const RestoreWish& wish, const Judgement& judgement) {
   return job;
 }
 
+// The ended job no longer says what its keys were given.
+void forget_rows(Job& ended) {
+  ended.clear_replaces();
+  ended.clear_series();
+}
+
 // The two oldest become one, which forbids all that either did.
 void join_oldest(google::protobuf::RepeatedPtrField<Job>& ended) {
   const Job& oldest = ended[0];
@@ -168,6 +186,7 @@ void join_oldest(google::protobuf::RepeatedPtrField<Job>& ended) {
   next.set_fence(std::max(oldest.fence(), next.fence()));
   next.set_is_exclusive(oldest.is_exclusive() || next.is_exclusive());
   if (oldest.cluster() != next.cluster()) next.clear_cluster();
+  forget_rows(next);
   ended.DeleteSubrange(0, 1);
 }
 
@@ -195,7 +214,19 @@ RestorePlan plan_restore(const pb::RestoreRecord& record, const RestoreWish& wis
   uint64_t highest = std::max(record.last_fence(), facts.highest_fence);
   for (const Job& job : record.jobs()) highest = std::max(highest, job.fence());
   plan.job.set_fence(fence_above(highest, facts.era, random));
-  if (plan.job.id() == 0) plan.job.set_id(plan.job.fence());
+  if (plan.job.id() == 0) {
+    plan.job.set_id(plan.job.fence());
+    plan.job.set_first_low(plan.job.low());
+    plan.job.set_first_high(plan.job.high());
+  }
+  for (const Job& job : plan.record.jobs()) {
+    for (const KeyRange& keys : intersection_of({keys_of(job)}, {keys_of(plan.job)})) {
+      Job& part = plan.superseded.emplace_back(job);
+      part.set_low(keys.low);
+      part.set_high(keys.high);
+      part.clear_fence();
+    }
+  }
   take_keys(keys_of(plan.job), plan.record);
   *plan.record.add_jobs() = plan.job;
   plan.record.set_last_fence(plan.job.fence());
@@ -226,6 +257,26 @@ KeyRanges keys_left_to(const pb::Restore& listed, const pb::RestoreRecord& recor
   return keys;
 }
 
+KeyRanges keys_finished_for(const Job& job, const pb::RestoreRecord& record) {
+  KeyRanges keys;
+  for (const Job& ended : record.ended()) {
+    if (job.id() == 0 || ended.fence() < job.id()) continue;
+    if (ended.replaces() || have_one_instant(ended, job)) keys = union_of(keys, {keys_of(ended)});
+  }
+  return intersection_of(keys, {first_keys_of(job)});
+}
+
+std::vector<Job> rests_beside(const Job& job, const pb::RestoreRecord& record) {
+  std::vector<Job> rests;
+  for (const Job& rest : record.jobs()) {
+    if (rest.fence() == 0 && rest.id() != 0 && rest.phase() == Job::RESTORING &&
+        first_keys_of(rest).overlaps(keys_of(job)) && job.number() == 0) {
+      rests.push_back(rest);
+    }
+  }
+  return rests;
+}
+
 pb::RestoreRecord with_job(pb::RestoreRecord record, uint64_t fence, const Job& job) {
   for (Job& listed : *record.mutable_jobs()) {
     if (listed.fence() != fence) continue;
@@ -245,8 +296,21 @@ pb::RestoreRecord with_job_ended(pb::RestoreRecord record, uint64_t fence) {
   ended.set_phase(Job::ENDING);
   ended.set_cluster(job->cluster());
   ended.set_is_exclusive(job->is_exclusive());
+  ended.set_replaces(job->replaces());
+  ended.set_series(job->series());
+  ended.set_next_number(job->next_number());
+  ended.set_time_ms(job->time_ms());
   take_keys(keys_of(ended), record);
   if (record.ended_size() > kMostEndedJobs) join_oldest(*record.mutable_ended());
+  return record;
+}
+
+pb::RestoreRecord with_job_given_up(pb::RestoreRecord record, uint64_t fence,
+                                    const RestorePlan& plan) {
+  if (job_of(record, fence) == nullptr) return record;
+  record = with_job_ended(std::move(record), fence);
+  forget_rows(*record.mutable_ended()->rbegin());
+  record.mutable_jobs()->Add(plan.superseded.begin(), plan.superseded.end());
   return record;
 }
 

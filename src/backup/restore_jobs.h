@@ -17,9 +17,11 @@
 //
 //  - A key belongs to at most one open job, and a job's phase only advances. So no feeder claims a
 //    standby whose takeover has begun.
-//  - A job keeps its instant, and the groups note which keys it has stored. So a repeat mixes no
-//  two
-//    instants, and brings back no key that was erased since.
+//  - A job keeps its instant, and the groups note which keys it has stored. So a repeat does not
+//    mix two instants, and brings back no key that was erased since.
+//  - A job that takes keys from another leaves that one as safe as it was. It fences the other's
+//    process on all its keys. If it ends, the other's repeat counts its keys as stored. If it gives
+//    up, the other has them again.
 //  - A process supersedes only those that had claimed before it started, or feeders.
 //  - A supervisor may start a feeder at any time. So a feeder begins no standby where the same
 //    cluster's backup has been restored, nor in a cluster that has been a standby or been rescued.
@@ -31,6 +33,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "base/era.h"
 #include "base/key_ranges.h"
@@ -52,7 +55,8 @@ struct RestoreWish {
   bool is_folder = false;
   // Whether the range was given. Otherwise it is all of the backup's.
   bool has_bounds = false;
-  // The record's `last_fence`, and the cluster's era, when the command started.
+  // The record's `last_fence`, and the cluster's era, when the command started. The fence may be
+  // that of a later record which showed no rival.
   uint64_t fence_at_start = 0;
   Era era_at_start{};
 };
@@ -93,8 +97,11 @@ struct RestorePlan {
   pb::RestoreJob job;
   // What the record is to become.
   pb::RestoreRecord record;
-  // The range must still be empty once the fence has been raised. Otherwise the job is to be ended.
+  // The range must still be empty once the fence has been raised, but for the backup's own rows if
+  // it has superseded any job. Otherwise the job is to be given up.
   bool needs_empty_range = false;
+  // The parts of open jobs whose keys it takes.
+  std::vector<pb::RestoreJob> superseded{};
 };
 
 RestorePlan plan_restore(const pb::RestoreRecord& record, const RestoreWish& wish,
@@ -109,9 +116,16 @@ const pb::RestoreJob* job_of(const pb::RestoreRecord& record, uint64_t fence);
 const pb::RestoreJob* exclusive_job_in(const pb::RestoreRecord& record);
 // The keys of a restore that the groups list (group/unfinished_restores.h), less those of any job.
 KeyRanges keys_left_to(const pb::Restore& listed, const pb::RestoreRecord& record);
-// These two change the job that has this fence, if any.
+// The keys that the job began with, and that later jobs have replaced or given the same instant.
+KeyRanges keys_finished_for(const pb::RestoreJob& job, const pb::RestoreRecord& record);
+// What is left of the jobs that have lost keys to this one, and whose processes may still run.
+std::vector<pb::RestoreJob> rests_beside(const pb::RestoreJob& job,
+                                         const pb::RestoreRecord& record);
+// These three change the job that has this fence, if any.
 pb::RestoreRecord with_job(pb::RestoreRecord record, uint64_t fence, const pb::RestoreJob& job);
 pb::RestoreRecord with_job_ended(pb::RestoreRecord record, uint64_t fence);
+pb::RestoreRecord with_job_given_up(pb::RestoreRecord record, uint64_t fence,
+                                    const RestorePlan& plan);
 // What a BAR_DATES write names to raise the job's fence, or to release its keys.
 pb::Restore bar_of(const pb::RestoreJob& job, bool releases);
 

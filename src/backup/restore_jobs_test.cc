@@ -67,6 +67,37 @@ TEST_F(RestoreJobs, ARepeatOfOneThatHadStoredAllOnlyEndsIt) {
   EXPECT_EQ(claim(of_folder(kIntoEmpty, 1)).verdict, Verdict::kHoldsKeys);
 }
 
+TEST_F(RestoreJobs, AJobThatGivesUpLeavesTheOneThatItSupersededUnfinished) {
+  const RestorePlan first = claim(of_folder(kIntoEmpty, 1), {.is_empty = true});
+  const RestorePlan second = claim(of_folder(kIntoEmpty, 1), {.is_empty = true});
+  record = with_job_given_up(record, second.job.fence(), second);
+  const RestorePlan repeat = claim(of_folder(kIntoEmpty, 2));
+  EXPECT_EQ(repeat.verdict, Verdict::kResume);
+  EXPECT_EQ(repeat.job.id(), first.job.id());
+  EXPECT_EQ(keys_finished_for(repeat.job, record), KeyRanges{});
+}
+
+TEST_F(RestoreJobs, ARepeatSkipsOnlyThoseOfItsKeysThatWereReplacedOrGivenItsInstant) {
+  const RestoreWish whole = of_folder(kOnlyAbsent, 1, {"a", "x"});
+  const uint64_t id = claim(whole).job.id();
+  run(of_folder(kIntoEmpty, 1, {"a", "b"}));
+  run(of_folder(kReplace, 2, {"w", "z"}));
+  RestoreWish refill = of_folder(kOnlyAbsent, 2, {"m", "n"});
+  refill.job.set_at_ms(2000);
+  run(refill);
+  const RestorePlan repeat = claim(whole);
+  EXPECT_EQ(repeat.job.id(), id);
+  EXPECT_EQ(keys_finished_for(repeat.job, record), (KeyRanges{{"a", "b"}, {"w", "x"}}));
+}
+
+TEST_F(RestoreJobs, ARefillFromTheSameBackupDoesNotEndAReplacement) {
+  RestoreWish file = of_folder(kReplace, 1);
+  file.is_folder = false;
+  claim(file);
+  file.mode = kOnlyAbsent;
+  EXPECT_EQ(claim(file).verdict, Verdict::kUnfinished);
+}
+
 TEST_F(RestoreJobs, ATakeoverIsRememberedThroughAnyNumberOfLaterRestores) {
   run(of_folder(kReplace, 1, {"m", ""}));
   RestoreWish other = of_folder(kReplace, 1, {"a", "b"});

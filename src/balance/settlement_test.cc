@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/known_issue.h"
+
 namespace roamtree::balance {
 namespace {
 
@@ -84,6 +86,16 @@ TEST_F(Settlement, OnlyALaterRouteShowsThatARetiredTargetAdoptedASlice) {
   EXPECT_EQ(owner(), kSource);
   recorded.learn(KeyRange{}, {kThird, 12});
   EXPECT_EQ(owner(), kThird);
+}
+
+// The third group has had the keys from the retired one, and group 0 has forgotten their route.
+TEST_F(Settlement, ASliceIsFollowedPastARetiredGroupThoughGroup0WasRevived) {
+  retire(kTarget);
+  for (const GroupId group : {kTopGroup, kThird}) revive(group);
+  adopt(kThird, kTarget);
+  claim(kThird, 12);
+  recorded.learn(KeyRange{}, {kSource, 10});
+  EXPECT_KNOWN_ISSUE("F9", owner() == kThird);
 }
 
 TEST_F(Settlement, AmongRevivedGroupsTheHighestEpochWins) {

@@ -21,7 +21,7 @@ void add_backup(CLI::App& app, ClusterFlags& cluster) {
                           [&cluster, request] { back_up(cluster.client_options(), *request); });
   add_parsed(command, "PATH", "", request->path, parse_path, "A file, or - for standard output")
       ->required();
-  add_range_flags(command, *request);
+  add_range_flags(command, *request, parse_bound);
   CLI::Option* follow =
       command.add_flag("--follow", request->follow,
                        "PATH is a folder. Add an instant to it every few seconds, until stopped");

@@ -42,8 +42,8 @@ uint64_t checksum_of(std::string_view bytes, uint64_t previous) {
 }
 
 // The oldest that will do, so that older programs can restore as much as possible.
-uint32_t version_for(const KeyRange& range, const KeyRanges& gaps) {
-  if (!gaps.empty()) return kVersionWithGaps;
+uint32_t version_for(const KeyRange& range, bool needs_header) {
+  if (needs_header) return kVersionWithGaps;
   return range == KeyRange() ? kVersionWithDates : kVersionWithRange;
 }
 
@@ -55,17 +55,18 @@ std::string framed(const std::string& block, uint64_t& checksum) {
 
 }  // namespace
 
-BackupWriter::BackupWriter(ByteSink sink, const KeyRange& range, const KeyRanges& gaps)
-    : sink_(std::move(sink)),
-      checksum_(checksum_of(preamble(version_for(range, gaps)), 0)),
-      rows_(block_) {
-  const uint32_t version = version_for(range, gaps);
+BackupWriter::BackupWriter(ByteSink sink, const KeyRange& range, const KeyRanges& gaps,
+                           const std::vector<pb::Pin>& pins)
+    : sink_(std::move(sink)), rows_(block_) {
+  const uint32_t version = version_for(range, !gaps.empty() || !pins.empty());
+  checksum_ = checksum_of(preamble(version), 0);
   sink_(preamble(version));
   if (version == kVersionWithGaps) {
     pb::BackupHeader header;
     header.set_low(range.low);
     header.set_high(range.high);
     *header.mutable_gaps() = routing::to_routes(gaps);
+    header.mutable_pins()->Add(pins.begin(), pins.end());
     block_ = serialize(header);
     sink_(close_block());
   }

@@ -23,8 +23,9 @@ using ByteSink = std::function<void(std::string_view)>;
 // Writes a plain scan.
 class BackupWriter {
  public:
-  // The file says nothing of the keys in `gaps`.
-  explicit BackupWriter(ByteSink sink, const KeyRange& range = {}, const KeyRanges& gaps = {});
+  // The file says nothing of the keys in `gaps`. cli/pinned_rows.h tells of `pins`.
+  explicit BackupWriter(ByteSink sink, const KeyRange& range = {}, const KeyRanges& gaps = {},
+                        const std::vector<pb::Pin>& pins = {});
 
   void add(const Row& row);
   // Writes the end mark and the dates, without which the output is not a valid backup.

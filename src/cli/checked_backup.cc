@@ -81,6 +81,18 @@ KeyRange clip(const pb::BackupHeader& header, const KeyRange& wanted) {
                   admin::in_words(saved));
 }
 
+void CheckedBackup::amend(const tree::Row& row) {
+  pb::Patch patch;
+  if (row.key.size() <= kMaxKeyBytes && row.value.size() <= kMaxValueBytes) {
+    tree::RowWriter(*patch.mutable_rows()).add(row);
+  }
+  if (patch.rows().empty() || !backup::is_well_formed(patch)) {
+    throw bad_input("{} holds a malformed row; make it again.", names_.front());
+  }
+  overlay_.add(patch);
+  amendments_.push_back(patch.rows());
+}
+
 RowSource CheckedBackup::rows(const KeyRange& range) {
   return
       [reading = std::make_shared<backup::Overlay::Reading>(read(range))]() -> std::optional<Row> {
@@ -112,6 +124,7 @@ backup::Overlay::Reading CheckedBackup::read(const KeyRange& range) {
 }
 
 std::string CheckedBackup::load(size_t patch) {
+  if (patch >= sources_.size()) return amendments_[patch - sources_.size()];
   const Source& source = sources_[patch];
   if (source.file != open_file_) open(source.file);
   if (auto rows = BackupReader::read_again(file_, source.place)) return std::move(*rows);

@@ -35,6 +35,9 @@ class CheckedBackup {
   // Tells this backup from all others. For an instant, it is the sum of its series and its number.
   uint64_t id() const { return id_; }
 
+  // Later readings give this row instead of the files' row of that key.
+  void amend(const tree::Row& row);
+
   RowSource rows(const KeyRange& range);
   // Visits, in order, each key of the range that the index or the backup holds. The row of
   // whichever does not hold it is null.
@@ -70,6 +73,8 @@ class CheckedBackup {
   backup::Overlay overlay_;
   // Where each of its patches is.
   std::vector<Source> sources_;
+  // The rows of the patches that follow those.
+  std::vector<std::string> amendments_;
 };
 
 }  // namespace roamtree::cli

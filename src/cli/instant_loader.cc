@@ -120,14 +120,17 @@ void print_dry_run(Client& client, const pb::RestoreJob& job, CheckedBackup& bac
       added, overwritten, erased, unchanged, ended));
 }
 
-void require_only_saved_rows(Client& client, const KeyRange& range, CheckedBackup& backup) {
-  backup.compare(client, range, [](const Row* present, const Row* saved) {
+std::string first_unsaved_key(Client& client, const KeyRange& range, CheckedBackup& backup) {
+  std::string first;
+  backup.compare(client, range, [&](const Row* present, const Row* saved) {
+    if (!first.empty()) return;
     // The servers may have moved a hold's end since it was stored.
     if (present != nullptr && (saved == nullptr || present->value != saved->value ||
                                present->expires_at.has_value() != saved->expires_at.has_value())) {
-      throw holds_key(present->key);
+      first = present->key;
     }
   });
+  return first;
 }
 
 Failure holds_key(std::string_view key) {

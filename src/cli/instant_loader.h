@@ -13,8 +13,8 @@ namespace roamtree::cli {
 std::string load_instant(JobOwner& owner, CheckedBackup& backup, const KeyRanges& done);
 void print_dry_run(Client& client, const pb::RestoreJob& job, CheckedBackup& backup,
                    const KeyRanges& done);
-// Throws a Failure at the first key of the range that holds something else than the backup's row.
-void require_only_saved_rows(Client& client, const KeyRange& range, CheckedBackup& backup);
+// The first key of the range whose row is not the backup's, or "".
+std::string first_unsaved_key(Client& client, const KeyRange& range, CheckedBackup& backup);
 Failure holds_key(std::string_view key);
 
 }  // namespace roamtree::cli

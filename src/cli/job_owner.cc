@@ -165,23 +165,36 @@ void JobOwner::use_fence(uint64_t fence) {
 Result JobOwner::bar(pb::DateSet dates, bool releases) {
   if (level_ >= kCarefulLoads) {
     *dates.mutable_restore() = backup::bar_of(job_, releases);
-    // An exclusive job is raised at every instant, so the groups tell when it discards writes.
-    if (level_ >= kRestoreJobs && job_.replaces() && !job_.is_exclusive() && !releases) {
-      dates.set_bar_kind(pb::DateSet::DISCARDED);
-    }
   } else if (dates.intervals().empty()) {
     return {.outcome = Outcome::kDone};
   }
   return RequestDates::bar(client_, serialize(dates));
 }
 
+Result JobOwner::try_raise(const pb::DateSet& dates) {
+  for (const pb::RestoreJob& rest : backup::rests_beside(job_, record_)) {
+    pb::DateSet none;
+    *none.mutable_restore() = backup::bar_of(rest, /*releases=*/false);
+    if (Result raised = RequestDates::bar(client_, serialize(none)); !raised.ok()) return raised;
+  }
+  return bar(dates, /*releases=*/false);
+}
+
+void JobOwner::discard_writes() {
+  if (level_ < kRestoreJobs) return;
+  pb::DateSet own_dates;
+  own_dates.set_bar_kind(pb::DateSet::DISCARDED);
+  const Result told = bar(own_dates, /*releases=*/false);
+  if (!told.ok()) throw interrupted(told.message);
+}
+
 void JobOwner::raise(const pb::DateSet& dates) {
-  Result raised = bar(dates, /*releases=*/false);
+  Result raised = try_raise(dates);
   for (int raises = 1; raises < kMostRaises && level_ >= kRestoreJobs; raises++) {
     if (raised.outcome != Outcome::kBadInput && raised.outcome != Outcome::kNo) break;
     std::this_thread::sleep_for(kPauseBetweenRaises);
     take_higher_fence();
-    raised = bar(dates, /*releases=*/false);
+    raised = try_raise(dates);
   }
   // Below that level the groups would list a standby as an unfinished restore.
   if (raised.ok() && level_ < kRestoreJobs && job_.is_exclusive()) {
@@ -251,9 +264,11 @@ void JobOwner::end() {
   if (level_ < kRestoreJobs && job_.is_exclusive() && !record_.jobs().empty()) throw superseded();
 }
 
-void JobOwner::give_up() {
+void JobOwner::give_up(const backup::RestorePlan& plan) {
   value_of(bar({}, /*releases=*/true));
-  record_end();
+  while (backup::job_of(record_, job_.fence()) != nullptr) {
+    try_change(backup::with_job_given_up(record_, job_.fence(), plan), timeout_);
+  }
 }
 
 void JobOwner::record_end() {

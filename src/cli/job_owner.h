@@ -42,15 +42,18 @@ class JobOwner {
   bool try_claim(const backup::RestorePlan& plan);
 
   const pb::RestoreJob& job() const { return job_; }
-  // Raises the fence on the job's keys, and bars these dates there.
+  // Raises the fence on the job's keys, and bars these dates there. It also raises it on the other
+  // keys of the processes that the job has superseded.
   void raise(const pb::DateSet& dates);
+  // Has every group stop confirming the writes so far that name any of the job's keys.
+  void discard_writes();
   // The keys whose rows earlier runs have stored. Ask after `raise`.
   KeyRanges stored_keys(const pb::RestoreJob& job);
   // If this fails, `job` is changed all the same, and the next call records that.
   void update(const pb::RestoreJob& job);
   void end();
-  // Ends a job that has stored nothing.
-  void give_up();
+  // Ends a job that has stored nothing, and puts back those that its plan superseded.
+  void give_up(const backup::RestorePlan& plan);
   // For after a failure. It throws only if it finds that this process has been superseded.
   void require_job();
 
@@ -64,6 +67,7 @@ class JobOwner {
   void record_end();
   void use_fence(uint64_t fence);
   Result bar(pb::DateSet dates, bool releases);
+  Result try_raise(const pb::DateSet& dates);
 
   Client& client_;
   uint64_t cluster_ = 0;

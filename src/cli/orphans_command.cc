@@ -14,11 +14,14 @@
 #include <map>
 #include <set>
 
+#include "admin/committed_pins.h"
 #include "admin/ownership_check.h"
 #include "cli/backup_file.h"
 #include "cli/commands.h"
 #include "cli/failure.h"
+#include "cli/pinned_rows.h"
 #include "cli/terminal.h"
+#include "control/orphan_reader.h"
 #include "control/salvage_service.h"
 #include "control/salvaged_group.h"
 #include "store/quarantine_folder.h"
@@ -150,15 +153,36 @@ Row row_of(std::string_view key, std::string_view value, uint64_t expiry_ms) {
 
 class RowCopier {
  public:
-  RowCopier(const std::deque<Orphan>& orphans, BackupWriter& backup) : backup_(backup) {
+  explicit RowCopier(const std::deque<Orphan>& orphans) {
     for (const Orphan& orphan : orphans) {
       for (const pb::CommitRecord& commit : orphan.group.state().intents().commits()) {
-        committed_attempts_.insert(commit.attempt());
+        for (const auto& intent : commit.intents()) committed_intents_.insert(intent.name());
       }
     }
   }
 
-  void copy(KeyRange rest, const std::vector<Orphan*>& sources) {
+  // Adds the pins that no orphan can decide, and that no later era's row hides. Each puts or
+  // erases.
+  void find_undecided(const KeyRange& keys, const std::vector<Orphan*>& sources,
+                      std::vector<pb::Pin>& undecided) const {
+    for (auto source = sources.end(); source != sources.begin();) {
+      for (pb::Pin pin : (*--source)->group.state().intents().pins()) {
+        if (pin.change() == pb::Pin::NONE || committed_intents_.contains(pin.intent())) continue;
+        std::string end = successor_of(pin.key());
+        const auto has_row = [&](Orphan* later) { return !read(*later, pin.key(), end).empty(); };
+        if (!keys.contains(pin.key()) || std::any_of(sources.begin(), source, has_row)) continue;
+        if (pin.change() == pb::Pin::RETIME) {
+          const Rows rows = read(**source, pin.key(), end);
+          if (rows.empty()) continue;
+          pin.set_change(pb::Pin::PUT);
+          pin.set_value(rows.begin()->second.value);
+        }
+        undecided.push_back(std::move(pin));
+      }
+    }
+  }
+
+  void copy(KeyRange rest, const std::vector<Orphan*>& sources, BackupWriter& backup) {
     do {
       Rows merged;
       std::string end = rest.high;
@@ -170,7 +194,7 @@ class RowCopier {
       }
       for (const auto& [key, row] : merged) {
         if (!is_below(key, end)) break;
-        backup_.add(row);
+        backup.add(row);
         rows_++;
         older_rows_ += older.count(key);
       }
@@ -181,7 +205,6 @@ class RowCopier {
   uint64_t rows() const { return rows_; }
 
   void print_doubts() const {
-    for (const std::string& doubt : doubts_) print_aside(doubt);
     if (older_rows_ == 0) return;
     print_aside(fmt::format(
         "{} rows are from before a rescue, and a later replica lacks them. The rescue lost them, "
@@ -193,45 +216,20 @@ class RowCopier {
   using Rows = std::map<std::string, Row>;
 
   // Lowers `end` if the rows up to there are too many.
-  Rows read(Orphan& source, const std::string& low, std::string& end) {
-    const std::optional<pb::SalvagedRows> found = source.group.rows_in({low, end}, kBytesPerRead);
+  Rows read(Orphan& source, const std::string& low, std::string& end) const {
+    std::optional<pb::SalvagedRows> found =
+        control::rows_of_orphan(source.group, {low, end}, kBytesPerRead);
     if (!found) throw source.unreadable();
+    admin::apply_pins(source.group.state().intents().pins(), committed_intents_, *found);
     end = found->range().high();
     Rows rows;
     for (tree::RowReader reader(found->rows()); const auto row = reader.next();) {
       rows.emplace(row->key, row_of(row->key, row->value, row->expiry));
     }
-    for (const pb::Pin& pin : source.group.state().intents().pins()) {
-      if (Position{pin.key()}.within(low, end)) resolve(pin, rows);
-    }
     return rows;
   }
 
-  // A write that spans groups is confirmed while its changes are still pins (group/intents.h).
-  void resolve(const pb::Pin& pin, Rows& rows) {
-    if (pin.change() == pb::Pin::NONE) return;
-    if (!committed_attempts_.contains(pin.attempt().id())) {
-      doubts_.insert(fmt::format(
-          "DOUBTFUL: the backup leaves out a write that would {} \"{}\"{}. It took effect if its "
-          "step on \"{}\" did.\n",
-          pin.change() == pb::Pin::PUT     ? "set"
-          : pin.change() == pb::Pin::ERASE ? "erase"
-                                           : "touch",
-          escape(pin.key()),
-          pin.change() == pb::Pin::PUT ? fmt::format(" to \"{}\"", escape(pin.value())) : "",
-          escape(pin.attempt().deciding_key())));
-    } else if (pin.change() == pb::Pin::PUT) {
-      rows[pin.key()] = row_of(pin.key(), pin.value(), pin.expiry_ms());
-    } else if (pin.change() == pb::Pin::ERASE) {
-      rows.erase(pin.key());
-    } else if (const auto row = rows.find(pin.key()); row != rows.end()) {
-      row->second = row_of(pin.key(), row->second.value, pin.expiry_ms());
-    }
-  }
-
-  BackupWriter& backup_;
-  std::set<uint64_t> committed_attempts_;
-  std::set<std::string> doubts_;
+  std::set<uint64_t> committed_intents_;
   uint64_t rows_ = 0;
   uint64_t older_rows_ = 0;
 };
@@ -249,18 +247,27 @@ void back_up_orphans(const std::vector<std::string>& folders) {
   }
 
   const KeyRanges gaps = difference_of({KeyRange{}}, held);
-  BackupWriter backup(print, KeyRange{}, gaps);
-  RowCopier copier(orphans, backup);
+  RowCopier copier(orphans);
   const auto stretches = divide(holdings);
-  for (auto each = stretches.begin(); each != stretches.end();) {
-    const auto& [low, sources] = *each++;
-    copier.copy({low, each == stretches.end() ? "" : each->first}, sources);
+  const auto keys_from = [&](const std::string& low) {
+    const auto next = stretches.upper_bound(low);
+    return KeyRange{low, next == stretches.end() ? "" : next->first};
+  };
+  std::vector<pb::Pin> undecided;
+  for (const auto& [low, sources] : stretches) {
+    copier.find_undecided(keys_from(low), sources, undecided);
   }
+  BackupWriter backup(print, KeyRange{}, gaps, undecided);
+  for (const auto& [low, sources] : stretches) copier.copy(keys_from(low), sources, backup);
   pb::DateSet dates;
   used.save(dates);
   backup.finish(dates);
   flush_output();
 
+  for (const pb::Pin& pin : undecided) {
+    print_aside("DOUBTFUL: `restore` will ask the rescued cluster about a write " +
+                describe_pin(pin));
+  }
   copier.print_doubts();
   std::string ranges;
   for (const KeyRange& range : gaps.empty() ? KeyRanges{} : held) {

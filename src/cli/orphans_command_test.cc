@@ -5,6 +5,7 @@
 #include "base/era.h"
 #include "cli/backup_file.h"
 #include "cli/commands.h"
+#include "cli/pinned_rows.h"
 #include "group/owned_branches.h"
 #include "replica/checkpoint.h"
 #include "routing/routes.h"
@@ -26,8 +27,8 @@ class Orphans : public testing::Test, public tree::NodeSource {
     const GroupId id{++groups_};
     tree::Edit edit(*this, tree::Counters::first(id));
     tree::Branch branch = edit.create(range);
-    for (const auto& [key, value] : rows) EXPECT_TRUE(edit.put(branch, {key, value}));
-    pb::SavedGroup state;
+    for (const auto& [key, value] : rows) EXPECT_TRUE(edit.put(branch, {key, value, expiry}));
+    pb::SavedGroup state = shared_state;
     state.mutable_config()->set_node_bytes(tree::kDefaultNodeLimitBytes);
     *state.mutable_intents() = intents;
     state.add_owned_branches()->set_epoch(epoch);
@@ -62,17 +63,28 @@ class Orphans : public testing::Test, public tree::NodeSource {
     EXPECT_NO_THROW(app.parse("backup-orphans " + (rig_.path / "nodes").string()));
     said = testing::internal::GetCapturedStderr();
     std::istringstream file(testing::internal::GetCapturedStdout());
+    std::ofstream(backup_path()) << file.str();
     BackupReader reader(file, "The backup");
+    file_header = reader.header();
     gaps = routing::to_ranges(reader.header().gaps());
     Rows rows;
     while (const pb::BackupBlock* block = reader.next()) {
       for (tree::RowReader packed(block->patch().rows()); const auto row = packed.next();) {
         rows.emplace(row->key, row->value);
+        expiries.push_back(row->expiry);
       }
     }
     return rows;
   }
 
+  std::string backup_path() const { return rig_.path / "backup"; }
+
+  // For the orphans that are added.
+  pb::SavedGroup shared_state;
+  uint64_t expiry = tree::kNoExpiry;
+  // Of the backup.
+  pb::BackupHeader file_header;
+  std::vector<uint64_t> expiries;
   std::string said;
   KeyRanges gaps;
 
@@ -115,10 +127,43 @@ TEST_F(Orphans, APinIsAppliedIfItsCommitIsThereAndOtherwiseNamed) {
   pb::IntentTable commits;
   commits.add_commits()->set_attempt(1);
   commits.mutable_commits(0)->set_deciding_key("order1");
+  commits.mutable_commits(0)->add_intents()->set_name(1);
   add({"", "order2"}, 1, {{"order1", "paid"}}, commits);
   add({"s", ""}, 1, {}, pins);
   EXPECT_EQ(back_up(), (Rows{{"order1", "paid"}, {"seat1", "sold"}}));
   EXPECT_THAT(said, HasSubstr(R"(set "seat2" to "sold". It took effect if its step on "order2")"));
+  ASSERT_EQ(file_header.pins_size(), 1);
+  EXPECT_EQ(file_header.pins(0).key(), "seat2");
+}
+
+TEST_F(Orphans, ARestoreAddsOnlyThePinsThatHaveCommitted) {
+  pb::IntentTable pins;
+  for (const auto change : {pb::Pin::PUT, pb::Pin::ERASE, pb::Pin::RETIME, pb::Pin::PUT}) {
+    pb::Pin& pin = *pins.add_pins();
+    pin.set_intent(pins.pins_size());
+    pin.set_key(std::to_string(pin.intent()));
+    pin.set_is_exclusive(true);
+    pin.set_change(change);
+    if (change == pb::Pin::PUT) pin.set_value("sold");
+    pin.mutable_attempt()->set_deciding_key("order");
+  }
+  add({}, 1, {{"2", "held"}, {"3", "held"}, {"4", "held"}}, pins);
+  back_up();
+  CheckedBackup backup(std::vector{backup_path()}, /*shows_progress=*/false);
+  apply_committed_pins({1, 2, 3}, backup);
+  Rows rows;
+  for (const RowSource next = backup.rows({}); const auto row = next();)
+    rows[row->key] = row->value;
+  EXPECT_EQ(rows, (Rows{{"1", "sold"}, {"3", "held"}, {"4", "held"}}));
+}
+
+TEST_F(Orphans, AShiftOfHoldsThatWasUnderWayIsFinished) {
+  expiry = 5000;
+  shared_state.set_shift_ms(400);
+  shared_state.set_shift_from_key("m");
+  add({}, 1, {{"a", "held"}, {"m", "held"}, {"z", "held"}});
+  back_up();
+  EXPECT_THAT(expiries, testing::ElementsAre(5000, 5400, 5400));
 }
 
 // A file that is cut short loses LMDB's list of free pages and some of its index, which a commit

@@ -11,6 +11,7 @@
 #include "base/serialize.h"
 #include "cli/instant_loader.h"
 #include "cli/own_prefixes.h"
+#include "cli/pinned_rows.h"
 #include "cli/records.h"
 #include "cli/standby.h"
 #include "cli/stop_request.h"
@@ -128,6 +129,9 @@ class Restore {
 
   void run() {
     wish_.is_folder ? describe_folder() : describe_backup();
+    if (!wish_.is_folder && !backup_->header().pins().empty()) {
+      apply_committed_pins(find_rescued_commits(owner_), *backup_);
+    }
     const RestorePlan plan = claim();
     if (request_.dry_run) return print_plan(plan);
     try {
@@ -203,6 +207,8 @@ class Restore {
         if (fences_in(owner_.record()) == surveyed) throw refusal_of(plan, first_key_);
         continue;
       }
+      // No job so far is a rival, though the record may later join their ranges with the gaps.
+      wish_.fence_at_start = record.last_fence();
       const std::pair to_check(plan.verdict, is_resumed(plan) ? plan.job.next_number() : 0);
       if (std::exchange(checked, to_check) != to_check) {
         check(plan);
@@ -219,7 +225,9 @@ class Restore {
     // A feeder of feature level 6 may have left its fence in any group.
     const bool asks_all =
         is_for_standby(request_) || backup::exclusive_job_in(owner_.record()) != nullptr;
-    const pb::DateSet answer = ask_for_dates(client_, asks_all ? KeyRange{} : keys_of(wish_.job));
+    // A replacement needs every group too, and is better refused before it has begun.
+    const pb::DateSet answer =
+        ask_for_dates(client_, asks_all || request_.replace ? KeyRange{} : keys_of(wish_.job));
     facts_ = owner_.facts_in(answer);
     facts_.is_empty = !request_.replace && !holds_any_key();
     listed_by_groups_.Clear();
@@ -267,7 +275,8 @@ class Restore {
   }
 
   KeyRanges keys_done(const RestorePlan& plan) {
-    return is_resumed(plan) ? owner_.stored_keys(plan.job) : KeyRanges{};
+    if (!is_resumed(plan)) return {};
+    return union_of(owner_.stored_keys(plan.job), backup::keys_finished_for(plan.job, plan.record));
   }
 
   // Throws a Failure at whatever would keep the plan from being carried out.
@@ -293,7 +302,11 @@ class Restore {
       }
     }
     if (plan.verdict == Verdict::kResume && !request_.only_absent) {
-      require_only_saved_rows(client_, keys_of(plan.job), *backup_);
+      const KeyRanges finished = backup::keys_finished_for(plan.job, plan.record);
+      for (const KeyRange& keys : difference_of({keys_of(plan.job)}, finished)) {
+        const std::string key = first_unsaved_key(client_, keys, *backup_);
+        if (!key.empty()) throw holds_key(key);
+      }
     }
   }
 
@@ -359,13 +372,25 @@ class Restore {
 
   std::string load_first_instant(const RestorePlan& plan) {
     owner_.raise(backup_->instant().used_dates());
-    if (plan.needs_empty_range && holds_any_key()) {
+    if (plan.needs_empty_range && holds_others_keys(plan)) {
       has_given_up_ = true;
-      owner_.give_up();
+      owner_.give_up(plan);
       throw holds_key(first_key_);
     }
     print_instant(plan);
-    return load_instant(owner_, *backup_, keys_done(plan));
+    // Writes that are made during the load may be undone too.
+    if (plan.job.replaces()) owner_.discard_writes();
+    std::string said = load_instant(owner_, *backup_, keys_done(plan));
+    if (plan.job.replaces()) owner_.discard_writes();
+    return said;
+  }
+
+  // A superseded run may have stored rows after the range was found empty.
+  bool holds_others_keys(const RestorePlan& plan) {
+    if (!holds_any_key()) return false;
+    if (!plan.superseded.empty())
+      first_key_ = first_unsaved_key(client_, keys_of(plan.job), *backup_);
+    return !first_key_.empty();
   }
 
   const RestoreRequest& request_;

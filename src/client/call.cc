@@ -313,6 +313,8 @@ class BarDatesCall final : public BulkWriteCall {
     parsed.ParseFromString(dates_);
     // The list of unfinished restores does not move with keys, so every branch is told of an end.
     if (parsed.restore().finished() && parsed.restore().job() == 0) return;
+    // Any branch may hold the retry record of a write to the discarded keys.
+    if (parsed.bar_kind() == pb::DateSet::DISCARDED) return;
     cursor_ = std::max(cursor_, parsed.restore().low().substr(0, kMaxKeyBytes));
     high_ = parsed.restore().high();
   }

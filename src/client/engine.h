@@ -165,8 +165,12 @@ class Engine final : public Process, private walk::Caller {
   }
   // Every later attempt at a write has this fence (backup/restore_jobs.h).
   void set_fence(uint64_t fence) { fence_ = fence; }
-  void take_mark(Duration timeout, MarkTaker::Callback done, MarkId earlier = {}) {
-    mark_taker_.take(timeout, std::move(done), earlier);
+  void take_mark(Duration timeout, MarkTaker::Callback done, MarkId earlier = {},
+                 MarkUse use = MarkUse::kBackup) {
+    mark_taker_.take(timeout, std::move(done), earlier, use);
+  }
+  void find_rescued_commits(Callback done) {
+    mark_taker_.find_rescued_commits(settings_.options.timeout, std::move(done));
   }
   void confirm_mark(MarkId mark, Duration timeout, std::function<void(std::string)> done) {
     mark_taker_.confirm(mark, timeout, std::move(done));

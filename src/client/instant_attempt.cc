@@ -10,7 +10,8 @@ Duration timeout_for_marks(const Engine& engine) {
   return engine.settings().options.timeout + kWaitForTurn;
 }
 
-InstantAttempt::InstantAttempt(Engine& engine, ChangeReader& reader, std::function<void()> wake)
+InstantAttempt::InstantAttempt(Engine& engine, ChangeReader& reader, std::function<void()> wake,
+                               MarkUse use)
     : engine_(engine),
       reader_(reader),
       wake_(std::make_shared<std::function<void()>>(std::move(wake))) {
@@ -20,7 +21,7 @@ InstantAttempt::InstantAttempt(Engine& engine, ChangeReader& reader, std::functi
     take(mark);
     (*wake_owner)();
   };
-  engine_.take_mark(timeout_for_marks(engine_), done, reader_.place().last_instant());
+  engine_.take_mark(timeout_for_marks(engine_), done, reader_.place().last_instant(), use);
 }
 
 void InstantAttempt::take(const TakenMark& mark) {

@@ -24,7 +24,8 @@ class InstantAttempt {
  public:
   // A reader has one attempt at a time, which must be dropped if some keys fall behind. `wake` is
   // called when `advance` may have news, and may destroy the attempt.
-  InstantAttempt(Engine& engine, ChangeReader& reader, std::function<void()> wake);
+  InstantAttempt(Engine& engine, ChangeReader& reader, std::function<void()> wake,
+                 MarkUse use = MarkUse::kBackup);
   InstantAttempt(const InstantAttempt&) = delete;
 
   // Call this also whenever the reader has progressed. Returns nothing until the attempt has ended,

@@ -37,8 +37,9 @@ MarkTaker::Call& MarkTaker::ask_about(MarkId earlier, Duration timeout) {
   return call;
 }
 
-void MarkTaker::take(Duration timeout, Callback done, MarkId earlier) {
+void MarkTaker::take(Duration timeout, Callback done, MarkId earlier, MarkUse use) {
   Call& call = ask_about(earlier, timeout);
+  call.query.set_is_for_watch(use == MarkUse::kWatch);
   call.take = [done, earlier](const pb::MarkAnswer& answer, pb::MarkQuery& query) {
     const pb::MarkRecord& record = answer.record();
     // The number falls if the cluster goes back during the call.
@@ -94,6 +95,16 @@ void MarkTaker::change_restores(pb::RestoreChange change, Duration timeout, Clie
   call.fail = failure_of_change(std::move(done), changes);
 }
 
+void MarkTaker::find_rescued_commits(Duration timeout, Client::Callback done) {
+  Call& call = ask_about({}, timeout);
+  call.query.set_wants_rescued_commits(true);
+  call.take = [done](const pb::MarkAnswer& answer, const pb::MarkQuery& /*query*/) {
+    done({.outcome = Outcome::kDone, .value = serialize(answer.record())});
+    return true;
+  };
+  call.fail = failure_of_change(std::move(done), /*changes=*/false);
+}
+
 void MarkTaker::receive(PeerId from, const pb::MarkAnswer& answer) {
   const auto found = calls_.find(answer.nonce());
   if (found == calls_.end()) return;
@@ -130,6 +141,8 @@ Instant MarkTaker::turn() {
 void MarkTaker::send(uint64_t nonce, Call& call) {
   // An older server would close the link.
   if (FeatureLevel{directory_.get().feature_level()} < kMarks) return;
+  if (FeatureLevel{directory_.get().feature_level()} < kMarkHistory)
+    call.query.clear_is_for_watch();
   call.query.set_nonce(nonce);
   const bool asks_all = std::exchange(call.is_unanswered, true) || home_ == kNobody;
   for (const PeerId server : asks_all ? directory_.members_of(kTopGroup) : std::vector{home_}) {

@@ -33,6 +33,9 @@ struct TakenMark {
   bool is_after_rollback = false;
 };
 
+// Only a backup's marks count for the age of the cluster's last instant.
+enum class MarkUse { kBackup, kWatch };
+
 class MarkTaker {
  public:
   using Callback = std::function<void(TakenMark)>;
@@ -42,7 +45,7 @@ class MarkTaker {
       : clock_(clock), random_(random), transport_(transport), directory_(directory) {}
 
   // Gives a mark that counts, and whose instant is after this call.
-  void take(Duration timeout, Callback done, MarkId earlier);
+  void take(Duration timeout, Callback done, MarkId earlier, MarkUse use);
   // Checks that the cluster has not gone back to before the mark. Gives a sentence on why that
   // could not be shown, or "".
   void confirm(MarkId mark, Duration timeout, std::function<void(std::string problem)> done);
@@ -51,6 +54,8 @@ class MarkTaker {
   void change_standby(pb::StandbyChange change, Duration timeout, Client::Callback done);
   // Likewise, but the value is the whole pb::MarkRecord. A change needs the level kRestoreJobs.
   void change_restores(pb::RestoreChange change, Duration timeout, Client::Callback done);
+  // The value is the pb::MarkRecord, with its `rescued_commits`. It needs the level kOrphanRefills.
+  void find_rescued_commits(Duration timeout, Client::Callback done);
 
   void receive(PeerId from, const pb::MarkAnswer& answer);
   Instant turn();

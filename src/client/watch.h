@@ -42,7 +42,7 @@ class Watch final : private ChangeReader::Listener {
  private:
   struct NextMark {
     NextMark(Engine& engine, ChangeReader& reader, const std::function<void()>& wake)
-        : asked_at(reader.place()), attempt(engine, reader, wake) {}
+        : asked_at(reader.place()), attempt(engine, reader, wake, MarkUse::kWatch) {}
 
     const StreamPlace asked_at;
     InstantAttempt attempt;

@@ -99,7 +99,12 @@ void Mending::take_rows(const pb::MendingReply& reply) {
   has_unused_corrections_ = true;
 }
 
-pb::MendingReply list_versions(const Question& question, const store::DamagedStore& store) {
+pb::MendingReply list_versions(const Question& question, const store::DamagedStore& store,
+                               const SalvagedGroup* replayed) {
+  // A replay that has drawn more or fewer versions than the group did has gone astray.
+  if (replayed != nullptr && replayed->state().next_version() != question.next_version()) {
+    replayed = nullptr;
+  }
   pb::MendingReply reply;
   *reply.mutable_question() = question;
   for (const NodeId id : store.ids()) {
@@ -108,7 +113,9 @@ pb::MendingReply list_versions(const Question& question, const store::DamagedSto
       reply.set_next_node(raw(id));
       break;
     }
-    if (const tree::NodeRef node = store.read(id)) {
+    tree::NodeRef node = replayed != nullptr ? replayed->replayed_node(id) : tree::NodeRef();
+    if (!node) node = store.read(id);
+    if (node) {
       pb::MendingReply::NodeVersion& listed = *reply.add_versions();
       listed.set_node(raw(id));
       listed.set_version(node->version());

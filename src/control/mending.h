@@ -5,7 +5,8 @@
 //
 //   1. VERSIONS. The donor lists its nodes' versions. All replicas draw the same versions from one
 //      counter. So if the donor has a later version of a node, which was drawn before the asker's
-//      checkpoint, the asker's disk has dropped a write, and that node is a hole too.
+//      checkpoint, the asker's disk has dropped a write, and that node is a hole too. A donor
+//      whose checkpoint is earlier first replays its log that far.
 //   2. ROWS. The donor gives the rows of each hole as they were at the asker's checkpoint. If its
 //      own checkpoint is earlier, it replays its log that far, and leaves out all that it had to
 //      guess. If it is later, it gives only the leaves that have not changed since.
@@ -45,9 +46,9 @@ class Mending {
 };
 
 // The donor's side. For ROWS, `group` has been replayed up to the asker's checkpoint, or not at all
-// if `is_later`. Returns nothing if a read fails.
+// if `is_later`. So has `replayed`, unless it is null. Returns nothing if a read fails.
 pb::MendingReply list_versions(const pb::MendingQuestion& question,
-                               const store::DamagedStore& store);
+                               const store::DamagedStore& store, const SalvagedGroup* replayed);
 std::optional<pb::MendingReply> lend_rows(const pb::MendingQuestion& question, SalvagedGroup& group,
                                           bool is_later, size_t bytes);
 // Says that the donor knows none of those rows.

@@ -6,8 +6,43 @@
 #include "base/serialize.h"
 #include "base/text.h"
 #include "control/salvage_service.h"
+#include "tree/rows.h"
 
 namespace roamtree::control {
+namespace {
+
+// Adds the pins that would change the answer's rows, and ends its range after about `bytes` of
+// them. Those are exclusive, and so are in the order of their keys.
+void add_pins(const pb::IntentTable& intents, size_t bytes, pb::SalvageAnswer& answer) {
+  pb::Route& range = *answer.mutable_orphan_rows()->mutable_rows()->mutable_range();
+  size_t added_bytes = 0;
+  for (const pb::Pin& pin : intents.pins()) {
+    if (pin.change() == pb::Pin::NONE || !Position{pin.key()}.within(range.low(), range.high())) {
+      continue;
+    }
+    if (added_bytes >= bytes) return range.set_high(pin.key());
+    added_bytes += (*answer.add_pins() = pin).ByteSizeLong();
+  }
+}
+
+}  // namespace
+
+std::optional<pb::SalvagedRows> rows_of_orphan(SalvagedGroup& group, const KeyRange& range,
+                                               size_t bytes) {
+  std::optional<pb::SalvagedRows> found = group.rows_in(range, bytes);
+  const pb::SavedGroup& state = group.state();
+  if (!found || state.shift_ms() == 0) return found;
+  std::string packed;
+  tree::RowWriter writer(packed);
+  for (tree::RowReader reader(found->rows()); std::optional<tree::Row> row = reader.next();) {
+    if (row->expiry != tree::kNoExpiry && row->key >= state.shift_from_key()) {
+      row->expiry = group::shifted(row->expiry, state.shift_ms());
+    }
+    writer.add(*row);
+  }
+  found->set_rows(std::move(packed));
+  return found;
+}
 
 pb::SalvageAnswer OrphanReader::read(const pb::Route& wanted, size_t bytes) {
   pb::SalvageAnswer answer;
@@ -29,6 +64,10 @@ store::Status OrphanReader::list_holdings() {
     if (orphan.group == kTopGroup) continue;
     if (store::Status opened = open(orphan); !opened.ok()) return opened;
     if (!group_) continue;
+    for (const pb::CommitRecord& commit : group_->state().intents().commits()) {
+      if (committed_intents_.size() >= group::kMostRescuedCommits) break;
+      for (const auto& intent : commit.intents()) committed_intents_.insert(intent.name());
+    }
     const KeyRanges sound = group_->sound();
     for (const pb::SavedGroup::OwnedBranch& owned : group_->state().owned_branches()) {
       for (const KeyRange& keys :
@@ -64,6 +103,7 @@ store::Status OrphanReader::read_into(const pb::Route& wanted, size_t bytes,
                                       pb::SalvageAnswer& answer) {
   KeyRange range{wanted.low(), wanted.high()};
   pb::OrphanRows& found = *answer.mutable_orphan_rows();
+  answer.mutable_committed_intents()->Add(committed_intents_.begin(), committed_intents_.end());
   for (const Holding& holding : *holdings_) {
     if (holding.epoch < wanted.epoch()) break;
     // A later holding takes over where it begins.
@@ -72,11 +112,13 @@ store::Status OrphanReader::read_into(const pb::Route& wanted, size_t bytes,
     if (!holding.keys.contains(range.low)) continue;
     range.high = std::string(lower_high(range.high, holding.keys.high));
     if (store::Status opened = open(holding.orphan); !opened.ok()) return opened;
-    std::optional<pb::SalvagedRows> rows = group_ ? group_->rows_in(range, bytes) : std::nullopt;
+    std::optional<pb::SalvagedRows> rows =
+        group_ ? rows_of_orphan(*group_, range, bytes) : std::nullopt;
     if (!rows) return {store::Status::kDamaged, "An orphan can no longer be read."};
     found.set_is_held(true);
     found.set_epoch(holding.epoch);
     *found.mutable_rows() = std::move(*rows);
+    add_pins(group_->state().intents(), bytes, answer);
     found.set_used_dates(serialize(group_->state().used_dates()));
     answer.set_last_term(raw(holding.end.term));
     answer.set_last_index(raw(holding.end.index));

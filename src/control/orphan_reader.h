@@ -3,12 +3,18 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "control/salvaged_group.h"
 #include "replica/quarantined_replicas.h"
 
 namespace roamtree::control {
+
+// As SalvagedGroup::rows_in, with the ends of holds as a shift that was under way would have left
+// them (group/hold_shift.h).
+std::optional<pb::SalvagedRows> rows_of_orphan(SalvagedGroup& group, const KeyRange& range,
+                                               size_t bytes);
 
 class OrphanReader {
  public:
@@ -36,6 +42,8 @@ class OrphanReader {
   const uint64_t cluster_;
   // The latest first.
   std::optional<std::vector<Holding>> holdings_;
+  // Those of all the orphans, up to a limit.
+  std::set<uint64_t> committed_intents_;
   // Only one orphan is in memory at a time.
   store::QuarantineId opened_;
   replica::QuarantinedData remains_;

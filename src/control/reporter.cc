@@ -35,7 +35,7 @@ pb::ReplicaReport describe(replica::Replica& replica) {
     report.set_time_behind_ms(std::max<int64_t>(wall_lead_ms, 0));
     report.set_time_ms(home->time_ms());
     report.set_retention_ms(group.retention_ms());
-    report.set_last_instant_ms(group.marks().record().time_ms());
+    report.set_last_instant_ms(group.marks().backup_time_ms());
     report.set_standby_instant_ms(group::standby_time_ms(group.marks().record()));
   }
   for (const PeerId voter : status.membership.voters) report.add_voters(raw(voter));

@@ -51,6 +51,13 @@ pb::RescueAnswer rescue_answer_of(const group::Group& group, bool with_claims) {
     adopted.set_group(raw(source));
     adopted.set_number(partner.last_received.number());
   }
+  if (!group.rescue().frozen()) return answer;
+  group.intents().visit_commits([&](const pb::CommitRecord& commit) {
+    for (const pb::CommitRecord::Intent& intent : commit.intents()) {
+      if (answer.committed_intents_size() == group::kMostRescuedCommits) return;
+      answer.add_committed_intents(intent.name());
+    }
+  });
   return answer;
 }
 

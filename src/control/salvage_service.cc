@@ -305,7 +305,9 @@ class SalvageService::Salvage {
 
   pb::MendingReply reply_to(const pb::MendingQuestion& question) {
     if (question.topic() == pb::MendingQuestion::VERSIONS) {
-      return list_versions(question, *remains_.store);
+      const bool has_replayed = replay_earlier_to(position_of(question.checkpoint()));
+      if (!has_replayed) earlier_.reset();
+      return list_versions(question, *remains_.store, earlier_ ? &*earlier_ : nullptr);
     }
     const raft::LogPosition own = remains_.checkpoint.raft.last;
     const bool is_later = own.index > position_of(question.checkpoint()).index;

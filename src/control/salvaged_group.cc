@@ -409,6 +409,12 @@ tree::NodeRef SalvagedGroup::read(NodeId id) const {
   return store_ != nullptr ? store_->read(id) : tree::NodeRef();
 }
 
+tree::NodeRef SalvagedGroup::replayed_node(NodeId id) const {
+  const auto found = changed_.find(id);
+  if (was_repaired_ || found == changed_.end() || !found->second) return {};
+  return found->second->version() >= next_version_at_checkpoint_ ? found->second : tree::NodeRef();
+}
+
 const tree::Node* SalvagedGroup::get(NodeId id) {
   tree::NodeRef& node = pinned_[id];
   if (!node) node = read(id);

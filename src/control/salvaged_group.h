@@ -66,6 +66,8 @@ class SalvagedGroup final : private tree::NodeSource {
   // For each tree, as in pb::MendingQuestion: the keys that another copy should be asked for.
   const std::vector<KeyRanges>& holes_at_checkpoint() const { return holes_at_checkpoint_; }
   uint64_t next_version_at_checkpoint() const { return next_version_at_checkpoint_; }
+  // The node as the replay left it, if that wrote it and drew the same versions as the group did.
+  tree::NodeRef replayed_node(NodeId id) const;
   // The keys of a tree whose rows do not depend on any that the checkpoint lacked.
   KeyRanges known_in(uint32_t tree) const;
   bool has_holes() const { return known_in(0) != held() || has_lost_retry_records_; }

@@ -225,6 +225,10 @@ bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply
       }
       return true;
     case pb::Command::kMark:
+      if (command.mark().kind() == pb::MarkStep::END_FEEDER) {
+        fences_.end_feeder(command.mark().fence());
+        return true;
+      }
       marks_.apply(command.mark(), {may_be_marked(), directory_});
       return true;
     case pb::Command::kAudit:
@@ -454,6 +458,13 @@ bool Group::take_rescue_step(const pb::Rescue& step, tree::Edit& edit) {
   marks_.end_standby();
   if (id_ == kTopGroup && level_ >= kRestoreJobs) marks_.drop_restores(Era{step.era()});
   fences_.forget(KeyRange{});
+  if (step.has_settle() && level_ >= kOrphanRefills) {
+    marks_.note_rescued_commits(step.settle());
+    const bool is_behind = rescue_.revived() || rescue_.went_back();
+    time_.bar_forgotten(
+        is_behind ? KeyRanges{KeyRange{}} : routing::to_ranges(step.settle().emptied()),
+        step.settle().forgotten_until_ms());
+  }
   if (step.has_settle()) rescue_.set_went_back(false);
   if (!step.has_freeze()) rescue_.set_revived(step.has_revive());
   if (step.has_revive()) time_.drop_anchors();

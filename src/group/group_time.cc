@@ -90,6 +90,13 @@ void GroupTime::bar_restored(KeyRange keys, const pb::DateSet& dates, BarKind ki
   bar(std::move(keys), std::move(restored), kind);
 }
 
+void GroupTime::bar_forgotten(const KeyRanges& keys, uint64_t until_ms) {
+  if (until_ms == 0) return;
+  pb::DateSet dates;
+  dates.add_intervals()->set_last_ms(until_ms);
+  for (const KeyRange& range : keys) bar_restored(range, dates, pb::DateSet::FORGOTTEN);
+}
+
 bool GroupTime::is_barred(const KeyRanges& keys, uint64_t date_ms, BarKind least) const {
   return std::ranges::any_of(bars_, [&](const Bar& bar) {
     return bar.kind >= least && bar.dates.contains(date_ms) &&
@@ -147,7 +154,8 @@ void GroupTime::export_to(pb::Slice& slice) const {
   const KeyRange keys{slice.low(), slice.high()};
   DateSet forgotten = used_.through(horizon_ms());
   for (const Bar& bar : bars_) {
-    if (!bar.keys.overlaps(keys)) continue;
+    // The slice's retry records may be of writes that have steps on any keys.
+    if (bar.kind != pb::DateSet::DISCARDED && !bar.keys.overlaps(keys)) continue;
     if (bar.kind == pb::DateSet::FORGOTTEN) {
       forgotten.add(bar.dates, max_intervals());
       continue;

@@ -68,8 +68,9 @@
 // begin outside that range and change keys inside. So from the level kRestoreJobs, the date of a
 // caller's ID is noted by every group that has a part in the write, and a restore's bar is checked
 // at every key that the write names. Such a bar keeps its own range when keys move.
-// Keys that become a standby's lose their own writes. So their own used dates are barred too, and a
-// retry record with such a date is not believed.
+// Keys that are replaced, or become a standby's, lose their own writes. So the groups' own used
+// dates are barred for them too, and a retry record with such a date is not believed. Since a
+// write's record is with its first key, a replacement sets that bar in every group.
 //
 // The invariants:
 //
@@ -159,6 +160,8 @@ class GroupTime {
   // Bars the dates that came with a backup, as the bytes of a pb::DateSet. A client gives them, so
   // those too far ahead for any ID are left out.
   void bar_restored(KeyRange keys, const pb::DateSet& dates, BarKind kind);
+  // For a rescue, which may have lost the retry records of any ID on these keys up to that date.
+  void bar_forgotten(const KeyRanges& keys, uint64_t until_ms);
   void discard_writes(KeyRange keys) { bar(std::move(keys), used_, pb::DateSet::DISCARDED); }
   // Whether a bar of at least this kind has the date, and any of the keys.
   bool is_barred(const KeyRanges& keys, uint64_t date_ms, BarKind least) const;

@@ -60,6 +60,12 @@ void Marks::pass(uint64_t mark, bool may_cut) {
   if (standing.has_cut() && standing.has_last_cut()) standing.set_last_cut(mark);
 }
 
+void Marks::note_rescued_commits(const pb::Settlement& settlement) {
+  auto& kept = *state_.mutable_rescued_commits();
+  kept.MergeFrom(settlement.committed_intents());
+  kept.erase(kept.begin(), kept.end() - std::min(kept.size(), kMostRescuedCommits));
+}
+
 void Marks::begin_noting_cuts() {
   if (!standing().has_last_cut()) state_.mutable_standing()->set_last_cut(last());
 }
@@ -81,6 +87,11 @@ void Marks::count(const pb::MarkStep& end) {
   if (end.mark() != record().last_begun()) return;
   RT_REACHED("marks: a mark counted");
   state_.mutable_record()->set_last_counted(end.mark());
+  if (end.is_only_watched()) {
+    state_.mutable_record()->set_backup_time_ms(backup_time_ms());
+  } else {
+    state_.mutable_record()->clear_backup_time_ms();
+  }
   state_.mutable_record()->set_time_ms(end.time_ms());
   if (end.run() == 0) return;
   state_.mutable_record()->set_run(end.run());

@@ -18,6 +18,9 @@
 
 namespace roamtree::group {
 
+// The limit on Marks::rescued_commits, and on each list that leads to it.
+inline constexpr int kMostRescuedCommits = 16384;
+
 class Marks {
  public:
   void save(pb::SavedGroup& saved) const;
@@ -30,6 +33,13 @@ class Marks {
   const pb::MarkStanding& standing() const { return state_.standing(); }
   // Empty except in group 0.
   const pb::MarkRecord& record() const { return state_.record(); }
+  // The time of the last mark that a backup asked for, or zero.
+  uint64_t backup_time_ms() const {
+    return record().has_backup_time_ms() ? record().backup_time_ms() : record().time_ms();
+  }
+  // The intents that had committed, and may not have been resolved, when rescues froze the groups.
+  // A lost server's orphans may still hold them (cli/pinned_rows.h).
+  const auto& rescued_commits() const { return state_.rescued_commits(); }
   // Whether the mark counted on the way to the last one that did. False for a very old one.
   bool is_in_history(const pb::MarkId& mark) const;
   // The last mark that has counted, if the group had a part in it, and otherwise zero.
@@ -45,6 +55,7 @@ class Marks {
   };
   void apply(const pb::MarkStep& step, const Circumstances& circumstances);
   void drop_restores(Era rescue) { group::drop_restores(rescue, *state_.mutable_record()); }
+  void note_rescued_commits(const pb::Settlement& settlement);
   void end_standby() {
     if (record().has_standby()) state_.mutable_record()->clear_standby();
   }

@@ -7,7 +7,8 @@
 namespace roamtree::group {
 namespace {
 
-// A job lists a few ranges for each branch. Beyond this no more keys are raised or noted as stored.
+// A job lists a few ranges for each branch. Beyond this no more keys are raised, and beyond twice
+// this a load runs only if it continues a stored range.
 constexpr size_t kMostListed = 4096;
 
 KeyRange keys_of(const auto& message) { return {message.low(), message.high()}; }
@@ -34,19 +35,29 @@ bool continues(const pb::RestoreFences::Range& left, const pb::RestoreFences::Ra
 void RestoreFences::add(uint64_t feeders_fence, const pb::RestoreFences& fences) {
   feeders_fence_ = std::max(feeders_fence_, feeders_fence);
   released_ = std::max(released_, fences.released());
+  end_feeder(fences.ended_feeder());
   for (const Listed& range : fences.ranges()) {
     if (is_below(range.low(), range.high())) list(range);
   }
 }
 
+RestoreFences::SomeListed RestoreFences::listed_within(const KeyRange& keys) const {
+  const auto first = std::ranges::partition_point(
+      listed_, [&](const Listed& range) { return !is_below(keys.low, range.high()); });
+  return {first, std::partition_point(first, listed_.end(), [&](const Listed& range) {
+            return is_below(range.low(), keys.high);
+          })};
+}
+
 void RestoreFences::forget(const KeyRange& keys) {
+  const auto cut = listed_within(keys);
   std::vector<Listed> kept;
-  for (const Listed& range : listed_) {
+  for (const Listed& range : cut) {
     for (const KeyRange& left : difference_of({keys_of(range)}, {keys})) {
       kept.push_back(with_keys(range, left));
     }
   }
-  listed_ = std::move(kept);
+  listed_.insert(listed_.erase(cut.begin(), cut.end()), kept.begin(), kept.end());
 }
 
 void RestoreFences::list(const Listed& range) {
@@ -66,7 +77,8 @@ void RestoreFences::list(const Listed& range) {
 pb::RestoreFences RestoreFences::within(const KeyRange& keys) const {
   pb::RestoreFences fences;
   fences.set_released(released_);
-  for (const Listed& range : listed_) {
+  fences.set_ended_feeder(ended_feeder_);
+  for (const Listed& range : listed_within(keys)) {
     for (const KeyRange& common : intersection_of({keys_of(range)}, {keys})) {
       *fences.add_ranges() = with_keys(range, common);
     }
@@ -111,7 +123,10 @@ void RestoreFences::apply_bar(uint64_t fence, const pb::Restore& bar, const KeyR
     feeders_fence_ = std::max(feeders_fence_, fence);
     return;
   }
-  if (bar.is_exclusive()) feeders_fence_ = std::max(feeders_fence_, fence + 1);
+  if (bar.is_exclusive()) {
+    feeders_fence_ = std::max(feeders_fence_, fence + 1);
+    end_feeder(fence + 1);
+  }
   for (const KeyRange& keys : intersection_of({keys_of(bar)}, {branch})) {
     if (bar.finished()) {
       forget(keys);
@@ -130,8 +145,14 @@ void RestoreFences::apply_bar(uint64_t fence, const pb::Restore& bar, const KeyR
   }
 }
 
+bool RestoreFences::has_room_to_note(std::string_view key) const {
+  return listed_.size() < 2 * kMostListed || std::ranges::any_of(listed_, [&](const Listed& range) {
+           return range.is_stored() && (range.high() == key || keys_of(range).contains(key));
+         });
+}
+
 void RestoreFences::note_stored(uint64_t fence, const KeyRange& keys) {
-  if (listed_.size() >= kMostListed || !is_below(keys.low, keys.high)) return;
+  if (!is_below(keys.low, keys.high)) return;
   pb::RestoreFences found = within(keys);
   for (Listed& range : *found.mutable_ranges()) {
     range.set_is_stored(true);

@@ -144,6 +144,39 @@ TEST_F(FencedJob, NotesWhatItsLoadsHaveStoredAsFewRanges) {
   EXPECT_EQ(listed.ranges(1).high(), "k4");
 }
 
+TEST_F(FencedJob, RunsNoLoadThatItCannotNote) {
+  bar(source, 10);
+  const auto key_of = [](int number) { return "k" + std::to_string(number); };
+  const auto load = [&](int number) {
+    std::string rows;
+    tree::RowWriter(rows).add({key_of(number), "sold"});
+    pb::Write write = write_of(pb::Write::LOAD, 10, rows);
+    write.set_if_absent(true);
+    write.set_next_key(key_of(number + 1));
+    return source.write(key_of(number), write).status;
+  };
+  int number = 10'000;
+  for (; number < 20'000 && load(number) == pb::Reply::DONE; number += 2) {
+    ASSERT_TRUE(
+        source->fences().within({key_of(number), key_of(number + 1)}).ranges(0).is_stored());
+  }
+  EXPECT_EQ(load(number), pb::Reply::OVERLOADED);
+  EXPECT_EQ(load(number - 1), pb::Reply::DONE);
+  EXPECT_EQ(load(number), pb::Reply::DONE);
+}
+
+TEST_F(FencedJob, ItsDiscardedDatesFollowARetryRecordOutsideItsKeys) {
+  std::string steps;
+  for (const char* key : {"d", "m"})
+    walk::append_step({.kind = walk::StepKind::kPut, .key = key}, steps);
+  const pb::Write sale = write_of(pb::Write::ATOMIC, 0, steps);
+  EXPECT_EQ(source.write("d", sale).status, pb::Reply::DONE);
+  dates.set_bar_kind(pb::DateSet::DISCARDED);
+  bar(source, 10);
+  source.move({"c", "e"}, target);
+  EXPECT_EQ(target.write("d", sale).status, pb::Reply::ID_TOO_OLD);
+}
+
 TEST_F(FencedJob, BarsItsDatesAtEveryStepOnItsKeysAndAtNoOtherKey) {
   dates.add_intervals()->set_last_ms(kStartMs);
   bar(source, 10);

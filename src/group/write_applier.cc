@@ -35,7 +35,8 @@ Message parsed(std::string_view bytes) {
   return message;
 }
 
-// The keys that the write names. A load goes no further than its last row in the branch.
+}  // namespace
+
 KeyRanges keys_named(const LoggedWrite& write, const KeyRange& branch) {
   if (write.kind != pb::Write::LOAD) return write.keys_touched();
   std::string last(write.key);
@@ -44,8 +45,6 @@ KeyRanges keys_named(const LoggedWrite& write, const KeyRange& branch) {
   }
   return {{std::string(write.key), successor_of(last)}};
 }
-
-}  // namespace
 
 bool WriteApplier::apply(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result) {
   untouched_slices_.note_write(write, time_.now_ms());
@@ -81,6 +80,11 @@ bool WriteApplier::apply(const LoggedWrite& write, tree::Edit& edit, ApplyResult
     refuse_for_want_of_room(write, apply_result);
     return true;
   }
+  const bool is_noted = write.kind == pb::Write::LOAD && write.fence != 0 && write.if_absent;
+  if (is_noted && !fences_.has_room_to_note(write.key)) {
+    apply_result.status = pb::Reply::OVERLOADED;
+    return true;
+  }
 
   Target target{owned->branch, *leaf};
   if (!perform(write, time_.now_ms(), level_, edit, target, apply_result.result)) return false;
@@ -95,7 +99,7 @@ bool WriteApplier::apply(const LoggedWrite& write, tree::Edit& edit, ApplyResult
   if (write.kind == pb::Write::LOAD) {
     const uint64_t until_ms = last_end_in(write.value);
     if (until_ms > time_.now_ms()) hold_shift_.note_load(level_ >= kAnchoredTime ? until_ms : 0);
-    if (write.fence != 0 && write.if_absent) {
+    if (is_noted) {
       const std::string_view end = lower_high(write.next_key, apply_result.result.value());
       fences_.note_stored(write.fence, {std::string(write.key), std::string(end)});
     }
@@ -124,7 +128,7 @@ void WriteApplier::apply_bar(const LoggedWrite& write, const KeyRange& branch) {
     }
     // A restore with no job may be a takeover that group 0 does not know of. The least feeders'
     // fence stops no standby that has begun, but no feeder begins one where there is any.
-    if (restore.job() == 0) fences_.apply_bar(/*fence=*/1, restore, branch);
+    if (restore.job() == 0) fences_.apply_bar(RestoreFences::kLeastFence, restore, branch);
   } else {
     time_.bar_restored({std::string(write.key), branch.high}, dates, pb::DateSet::FORGOTTEN);
   }

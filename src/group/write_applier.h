@@ -136,4 +136,7 @@ class WriteApplier {
   StepRun step_run_{nodes_, owned_branches_, intents_, marks_, level_};
 };
 
+// The keys that the write names. A load goes no further than its last row in the branch.
+KeyRanges keys_named(const LoggedWrite& write, const KeyRange& branch);
+
 }  // namespace roamtree::group

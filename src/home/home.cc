@@ -50,6 +50,8 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
       stream_service_(leadership_, responder_, expirer_, mover_, settings.scan_window_bytes),
       mark_gate_(leadership_, server.move_channel),
       mark_coordinator_(leadership_, server.move_channel, transport_, server.random),
+      standby_gate_(leadership_, server.move_channel),
+      at_standby_gate_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
       uncleared_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
       unconfirmed_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
       waiting_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
@@ -136,6 +138,19 @@ Instant Home::release_cleared() {
   });
 }
 
+Instant Home::release_at_standby_gate() {
+  if (at_standby_gate_.size() == 0) return kNever;
+  bool has_released = false;
+  const Instant wake =
+      at_standby_gate_.run_confirmed(standby_gate_.cleared(), [&](pb::Continuation& write) {
+        if (standby_gate_.excludes(write)) return responder_.reject(write, pb::Reply::STANDBY);
+        serve_cleared(write);
+        has_released = true;
+      });
+  // A write that goes on may have joined a queue whose turn is over.
+  return has_released ? clock_.now() : std::min(wake, standby_gate_.turn(clock_.now()));
+}
+
 void Home::serve_cleared(pb::Continuation& continuation) {
   if (!is_for_whole_group(continuation) && mover_.is_held(walk::position_of(continuation))) {
     held_due_ = std::min(held_due_, held_.add(continuation));
@@ -181,6 +196,10 @@ bool Home::run(pb::Continuation& continuation, Instant now, const Located& locat
 
   switch (continuation.operation_case()) {
     case pb::Continuation::kWrite:
+      if (standby_gate_.may_exclude(continuation)) {
+        at_standby_gate_.add(continuation, standby_gate_.take_ticket());
+        return true;
+      }
       if (may_lose_unlogged(continuation) && losers_.answer(continuation, *owned, located.place))
         return true;
       if (provisional_.has_begun()) return false;
@@ -268,6 +287,9 @@ void Home::receive(PeerId from, pb::MoveMessage& message) {
   if (message.has_mark()) {
     const ReturnPath path{message.sender(), from};
     if (id() == kTopGroup) return mark_coordinator_.receive(path, message.mark());
+    if (message.mark().has_standby_answer()) {
+      return standby_gate_.receive(message.mark().standby_answer());
+    }
     return mark_gate_.receive(path, message.mark());
   }
   mover_.receive(message);
@@ -290,6 +312,7 @@ Instant Home::turn() {
   wake = std::min(wake, release_cleared());
   wake = std::min(wake, release_held(now));
   wake = std::min(wake, retry_waiting());
+  wake = std::min(wake, release_at_standby_gate());
   wake = std::min(wake, stream_service_.turn(now));
   wake = std::min(wake, atomic_writes_.turn(now));
   wake = std::min(wake, id() == kTopGroup ? mark_coordinator_.turn(now) : mark_gate_.turn(now));
@@ -325,6 +348,7 @@ std::vector<pb::Continuation> Home::step_down() {
   std::vector<pb::Continuation> waiting = waiting_.take_all();
   std::ranges::move(held_.take_all(), std::back_inserter(waiting));
   std::ranges::move(uncleared_.take_all(), std::back_inserter(waiting));
+  std::ranges::move(at_standby_gate_.take_all(), std::back_inserter(waiting));
   std::ranges::move(unconfirmed_.take_all(), std::back_inserter(waiting));
   atomic_writes_.step_down(waiting);
   return waiting;

@@ -23,6 +23,7 @@
 #include "home/maintenance.h"
 #include "home/marks/mark_coordinator.h"
 #include "home/marks/mark_gate.h"
+#include "home/marks/standby_gate.h"
 #include "home/mirror_service.h"
 #include "home/move/load_spreader.h"
 #include "home/move/mover.h"
@@ -115,6 +116,7 @@ class Home {
   // The same, once it is known on which side of any mark it belongs.
   void serve_cleared(pb::Continuation& continuation);
   Instant release_cleared();
+  Instant release_at_standby_gate();
   Instant serve_confirmed();
   void serve_timed(pb::Continuation& continuation);
   // Returns false if the continuation must wait.
@@ -147,6 +149,8 @@ class Home {
   StreamService stream_service_;
   MarkGate mark_gate_;
   MarkCoordinator mark_coordinator_;
+  StandbyGate standby_gate_;
+  WaitQueue at_standby_gate_;
   // Writes that wait at the mark gate, in the order of their arrival.
   WaitQueue uncleared_;
   // Continuations that wait for a majority, in the order of their arrival.

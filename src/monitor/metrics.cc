@@ -197,7 +197,7 @@ void add_server(const ServerSnapshot& snapshot, const std::string& directory, Ex
   out.gauge("roamtree_cluster_servers", "Servers in its directory.", snapshot.cluster_servers);
   out.gauge("roamtree_cluster_groups", "Groups in its directory.", snapshot.cluster_groups);
   out.gauge("roamtree_last_instant_age_seconds",
-            "On the leader of group 0, since a backup or a watch last took an instant; else 0.",
+            "On the leader of group 0, since a backup last took an instant; else 0.",
             snapshot.last_instant_age / 1.0s);
   out.gauge("roamtree_standby_lag_seconds",
             "On the leader of a standby's group 0, the age of the instant that it holds; else 0.",

@@ -41,13 +41,14 @@ constexpr Permission kPermissions[] = {
     {kServer, "ControlMessage", "history_question history_answer"},
     {kOperator, "ControlMessage", "set_topology replicas_request"},
     {kReadOnly, "ControlMessage", "mark_query"},
-    {kReadOnly, "MarkQuery", "nonce wanted_after earlier"},
+    {kReadOnly, "MarkQuery", "nonce wanted_after earlier wants_rescued_commits is_for_watch"},
     {kReadOnly, "MarkId", "number run"},
     {kReadWrite, "MarkQuery", "standby_change restore_change"},
     {kReadWrite, "StandbyChange", "from to"},
     {kReadWrite, "RestoreChange", "from to"},
     {kReadWrite, "RestoreRecord", "jobs ended last_fence"},
     {kReadWrite, "RestoreJob", "series number time_ms low high next_number fence replaces"},
+    {kReadWrite, "RestoreJob", "first_low first_high"},
     {kReadWrite, "RestoreJob", "rollbacks phase id is_exclusive cluster next_time_ms at_ms"},
     {kReadWrite, "RestoreJob", "fed_ms"},
     {kReadWrite, "RestoreJob.Phase", "FOLLOWING TAKING_OVER RESTORING ENDING"},
@@ -135,6 +136,7 @@ constexpr Permission kPermissions[] = {
     {kOperator, "SalvageRequest.Install", "lost blank directory_version last"},
     {kOperator, "SalvagedRows", "range rows"},
     {kOperator, "Settlement", "given_up emptied routes"},
+    {kOperator, "Settlement", "committed_intents forgotten_until_ms"},
     {kOperator, "Route", "low high group epoch"},
 };
 

@@ -83,6 +83,10 @@ class View {
     if (!record.has_restores()) return;
     hide_bounds(*record.mutable_restores()->mutable_jobs());
     hide_bounds(*record.mutable_restores()->mutable_ended());
+    for (pb::RestoreJob& job : *record.mutable_restores()->mutable_jobs()) {
+      job.set_first_low(shown(job.first_low()));
+      job.set_first_high(shown(job.first_high()));
+    }
   }
 
   // It is of the top branch, so each key is a boundary. Of those that fall together, the last

@@ -71,6 +71,45 @@ TEST_F(MarkStory, IsMadeOnlyWhenSomebodyAsks) {
   EXPECT_NEAR(cluster.status().last_instant_age.value_or(0s) / 1.0s, 5, 0.5);
 }
 
+TEST_F(MarkStory, AWatchsMarkDoesNotRenewTheLastInstantOfABackup) {
+  end_mark(begin_mark());
+  cluster.wait(5s);
+  Taken watched;
+  bob.host().post([&] {
+    bob.engine().take_mark(
+        20s, [&](client::TakenMark mark) { watched = std::move(mark); }, {},
+        client::MarkUse::kWatch);
+  });
+  EXPECT_EQ(end_mark(watched).number, 2);
+  EXPECT_GE(cluster.status().last_instant_age.value_or(0s), 5s);
+  end_mark(begin_mark());
+  EXPECT_LT(cluster.status().last_instant_age.value_or(1h), 2s);
+}
+
+TEST_F(MarkStory, AnOldFeedersFenceMakesWritesNeedGroup0OnlyUntilThatHasAnsweredOnce) {
+  Pending barred;
+  bob.host().post([&] {
+    bob.engine().set_fence(100);
+    bob.engine().bar_dates("", [&](Result result) { barred = std::move(result); });
+  });
+  ASSERT_TRUE(end(barred).ok());
+  const auto asks = [](const Message& message) {
+    return message.move().mark().has_standby_question();
+  };
+  const std::string key = &cluster.home_of("m") == &cluster.leader_of(kTopGroup) ? "x" : "m";
+  Trap& questions = cluster.intercept(asks);
+  EXPECT_FALSE(alice.put(key, "early").ok());
+  questions.disarm();
+  EXPECT_TRUE(alice.put(key, "sold").ok());
+
+  const Trap& later_questions = cluster.intercept(asks);
+  SimulatedServer& home = cluster.home_of(key);
+  home.kill();
+  EXPECT_TRUE(alice.put(key, "sold again").ok());
+  EXPECT_EQ(later_questions.caught(), 0);
+  home.start();
+}
+
 TEST_F(MarkStory, LostNewsIsRepeatedAsSoonAfterMarksThatFailed) {
   Trap& news = hold_news_for(groups[0]);
   const Taken& mark = begin_mark();

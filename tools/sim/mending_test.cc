@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/known_issue.h"
 #include "sim/damage_story.h"
 
 namespace roamtree::sim {
@@ -157,8 +158,94 @@ TEST(Mending, NamesARowThatEveryCopyWouldHaveToGuess) {
   for (const size_t server : {1, 2}) bank.lose_leaf(server, 90);
   bank.site.start_all();
   EXPECT_THAT(bank.site.rescue().message, HasSubstr(R"(DOUBTFUL: the keys from "k090" to)"));
+  EXPECT_KNOWN_ISSUE("F3", bank.site.alice.get(account(90)).value == "160");
   bank.site.put(account(90), "160");
   bank.site.expect_every_row();
+}
+
+// Faults in a salvage's step Fill. No copy can mend the payees' rows, since the first must guess
+// at the refused transfers. So they are filled in from that one, which also lacks the last entry.
+class Filling : public testing::Test {
+ protected:
+  void SetUp() override {
+    bank.transfer(10, 11);
+    bank.stop_checkpoints_of(site.servers[0]);
+    for (const uint64_t payee : {90, 91}) bank.transfer(10, payee);
+    site.put(account(10), "0");
+    for (const size_t server : {1, 2}) bank.stop_checkpoints_of(site.servers[server]);
+    site.servers[0].kill();
+    ASSERT_TRUE(site.alice.erase(account(90)).ok());
+    site.rows.erase(account(90));
+    site.cluster.wait(1s);
+    for (const size_t server : {1, 2}) site.servers[server].kill();
+    for (const size_t server : {0, 1, 2}) bank.lose_leaf(server, server == 0 ? 10 : 90);
+    site.start_all();
+  }
+
+  static bool is_read(const Message& message) {
+    return message.control().salvage_request().has_read();
+  }
+
+  void expect_no_loss(const admin::AdminResult& result) {
+    EXPECT_TRUE(has_met_fault);
+    ASSERT_EQ(result.outcome, Outcome::kDone) << result.message;
+    EXPECT_THAT(result.message, Not(HasSubstr("LOST")));
+    site.expect_to_last();
+  }
+
+  Bank bank{1};
+  DamagedSite& site = bank.site;
+  bool has_met_fault = false;
+};
+
+TEST_F(Filling, BringsADonorUpToDateAgainAfterItsServerRestarts) {
+  site.cluster.intercept([&](const Message& message) {
+    if (!is_read(message) || has_met_fault) return false;
+    site.cluster.world().scheduler.after(1ms, [&] {
+      if (std::exchange(has_met_fault, true)) return;
+      site.servers[0].kill();
+      site.servers[0].start();
+    });
+    return true;
+  });
+  const admin::AdminResult result = site.rescue();
+  EXPECT_THAT(result.message, Not(HasSubstr("STALE")));
+  expect_no_loss(result);
+}
+
+TEST_F(Filling, OutlastsReadErrors) {
+  const auto set_unreadable = [&](bool is_unreadable) {
+    for (SimulatedServer& server : site.servers) {
+      server.set_disk_behaviour({.quarantine_is_unreadable = is_unreadable});
+    }
+  };
+  site.cluster.intercept([&](const Message& message) {
+    if (is_read(message) && !std::exchange(has_met_fault, true)) {
+      set_unreadable(true);
+      site.cluster.world().scheduler.after(2s, [&] { set_unreadable(false); });
+    }
+    return false;
+  });
+  expect_no_loss(site.rescue());
+}
+
+TEST_F(Filling, NamesNoLossIfAnotherRescueFillsTheRows) {
+  site.cluster.wait(3s - site.cluster.now().time_since_epoch() % 1s);
+  SimulatedAdmin first(site.cluster.world(), "first");
+  const Trap& reads = site.cluster.intercept([&](const Message& message) {
+    return message.from == first.host().address() && is_read(message);
+  });
+  std::optional<admin::AdminResult> result;
+  first.begin(
+      {.cluster = site.cluster.addresses()},
+      [&](auto& task, auto end) { task.rescue({.accept_data_loss = true}, end); },
+      [&](const admin::AdminResult& ended) { result = ended; });
+  // An era is a whole second, so this one has the same.
+  site.cluster.wait(300ms);
+  site.cluster.rescue({.accept_data_loss = true});
+  ASSERT_TRUE(site.cluster.wait_until([&] { return result.has_value(); }));
+  has_met_fault = reads.caught() > 0;
+  expect_no_loss(*result);
 }
 
 TEST(Mending, ALeafThatIsOldInOneCopyComesFromAnother) {
@@ -198,6 +285,31 @@ TEST(Mending, ACopyWithALostLeafIsPreferredToOneWithAnOldLeaf) {
     store.nodes[old->first] = old->second;
     store.rotten = NodeId{1};
     for (const size_t server : {1, 2}) bank.lose_leaf(server, 90);
+    bank.expect_exact_rescue();
+  }
+}
+
+// Only a replay of an earlier copy's log shows that the latest checkpoint has an old leaf.
+TEST(Mending, AnOldLeafIsFoundThoughItChangedBetweenTheCheckpoints) {
+  for (const size_t latest : {0, 1, 2}) {
+    SCOPED_TRACE(latest);
+    Bank bank(1);
+    const store::Drive::Store before = bank.site.servers[0].drive.stores[kFirstGroup];
+    for (const uint64_t number : {50, 90}) bank.site.put(account(number), "500");
+    for (size_t server = 0; server < 3; server++) {
+      if (server != latest) bank.stop_checkpoints_of(bank.site.servers[server]);
+    }
+    bank.site.put(account(10), "500");
+    bank.site.cluster.wait(2s);
+    bank.site.kill_all();
+    for (size_t place = 0; place < 3; place++) {
+      store::Drive::Store& store =
+          bank.site.servers[(latest + place) % 3].drive.stores[kFirstGroup];
+      for (const auto& [id, node] : before.nodes) {
+        if (node->is_leaf() && node->find(account(10 + 40 * place))) store.nodes[id] = node;
+      }
+      store.rotten = NodeId{1};
+    }
     bank.expect_exact_rescue();
   }
 }

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "sim/atomic_story.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim {
@@ -371,6 +372,51 @@ TEST(Rescue, TakesKeysThatNoGroupHoldsFromTheLatestOrphan) {
   EXPECT_THAT(message, HasSubstr(R"(LOST: all keys from "p" to "s".)"));
   EXPECT_EQ(story.alice.put("n", "earlier", options).outcome, Outcome::kUnknown);
   story.expect_to_last(rows);
+}
+
+TEST(Rescue, ARetryOfAWriteThatTheLastCopyMissedDoesNotRunAgain) {
+  Disaster story(6);
+  SimulatedServer& survivor = story.last_member_of(kFirstGroup);
+  story.leave_behind(survivor, kFirstGroup);
+  const WriteOptions options{.request_id = story.cluster.new_request_id()};
+  ASSERT_TRUE(story.alice.put("n", "earlier", options).ok());
+  story.lose_all_but(survivor, kFirstGroup);
+  ASSERT_EQ(story.rescue().outcome, Outcome::kDone);
+  ASSERT_TRUE(story.alice.put("n", "later", {.request_id = story.cluster.new_request_id()}).ok());
+  EXPECT_EQ(story.alice.put("n", "earlier", options).outcome, Outcome::kUnknown);
+  story.expect_to_last({{"n", "later"}});
+}
+
+TEST(Rescue, CompletesAWriteThatASoundGroupCommittedAndAnOrphanHasPinned) {
+  ClusterSettings settings{.servers = 6};
+  settings.server.replica.checkpoint_age = 500ms;
+  settings.server.home.tidy_interval = 1h;
+  Disaster story(settings);
+  const GroupId target = story.stranger_to(kFirstGroup);
+  SimulatedServer& survivor = story.last_member_of(target);
+  story.leave_behind(survivor, target);
+  ASSERT_EQ(story.cluster.move({"m", "p"}, target), "");
+  Trap& resolutions = story.cluster.intercept(is_resolving);
+  std::optional<Result> sale;
+  story.alice.host().post([&] {
+    story.alice.engine().atomic({AtomicStep::put("a", "paid"), AtomicStep::put("n", "sold")}, {},
+                                [&](Result result) { sale = std::move(result); });
+  });
+  ASSERT_TRUE(story.cluster.wait_for(sale) && sale.value_or(Result{}).ok());
+  story.cluster.wait(2s);
+  const PeerId holder{story.cluster.listing_of(kFirstGroup).members(0)};
+  story.cluster.server(holder)
+      .drive.orphans.emplace(target, store::Drive::Quarantined{})
+      ->second.store = story.cluster.leader_of(target).drive.stores[target];
+  story.lose_all_but(survivor, target);
+  resolutions.disarm();
+
+  const std::string message = story.rescue().message;
+  EXPECT_THAT(message, testing::Not(HasSubstr("DOUBTFUL")));
+  EXPECT_THAT(message, HasSubstr("restore BACKUP --replace --escaped --from='m' --to='p'"));
+  replica::Replica& top = *story.cluster.leader_of(kTopGroup).process().replicas().find(kTopGroup);
+  EXPECT_EQ(home::group_of(top).marks().rescued_commits().size(), 1);
+  story.expect_to_last({{"a", "paid"}, {"n", "sold"}});
 }
 
 TEST(Rescue, KeysThatTheLastCopyNeverReceivedAreReportedAndCanBeWrittenAgain) {

@@ -773,6 +773,7 @@ TEST(Salvage, OutlastsReadErrorsAfterTheCopiesWereExamined) {
   });
   const admin::AdminResult result = site.rescue();
   ASSERT_EQ(result.outcome, Outcome::kDone);
+  EXPECT_TRUE(has_failed);
   EXPECT_THAT(result.message, testing::Not(HasSubstr("LOST")));
   site.expect_to_last();
 }

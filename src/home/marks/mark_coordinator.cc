@@ -26,7 +26,7 @@ constexpr Duration kRepeatInterval = 100ms;
 // It has four keys.
 constexpr size_t kMostStandbyChangeBytes = 5 * kMaxKeyBytes;
 // Enough for as many jobs as backup/restore_jobs.cc allows.
-constexpr size_t kMostRestoreChangeBytes = 120 * kMostStandbyChangeBytes;
+constexpr size_t kMostRestoreChangeBytes = 180 * kMostStandbyChangeBytes;
 // Any more are dropped, and their clients ask again.
 const Bound kMostQueries{"queries about marks", 4096, /*least=*/1};
 
@@ -44,6 +44,9 @@ void MarkCoordinator::receive(PeerId client, const pb::MarkQuery& query) {
   if (leadership_.group().level() < kMarks || kMostQueries.is_reached_by(queries_.size())) return;
   queries_.push_back({client, query.nonce(), leadership_.take_read_ticket()});
   queries_.back().earlier = query.earlier();
+  queries_.back().wants_rescued_commits = query.wants_rescued_commits();
+  is_awaited_by_backup_ |= query.has_wanted_after() && !query.is_for_watch() &&
+                           query.wanted_after() >= record().last_counted();
   const uint64_t latest = mark_ ? mark_->number : record().last_counted();
   is_wanted_ |= query.has_wanted_after() && query.wanted_after() >= latest;
   if (query.has_standby_change() || query.has_restore_change()) change_restores(query);
@@ -76,6 +79,9 @@ void MarkCoordinator::receive(const ReturnPath& path, const pb::MarkMessage& mes
     Answer& answer = *channel_.answer(leadership_.replica(), path).mutable_mark()->mutable_answer();
     *answer.mutable_question() = message.question();
     answer.set_verdict(verdict_on(message.question().mark()));
+  } else if (message.has_standby_question() && !kMostQueries.is_reached_by(queries_.size())) {
+    queries_.push_back({kNobody, /*nonce=*/0, leadership_.take_read_ticket()});
+    queries_.back().from_home.emplace(path, message.standby_question());
   } else if (message.has_standing() && mark_) {
     hear(*mark_, GroupId{path.asker.group()}, message.standing());
   }
@@ -121,10 +127,21 @@ void MarkCoordinator::answer_queries() {
   for (; !queries_.empty() && queries_.front().ticket <= leadership_.confirmed_reads() &&
          leadership_.has_applied_earlier_terms() && leadership_.has_applied(standby_changed_at_);
        queries_.pop_front()) {
+    if (const auto& from_home = queries_.front().from_home) {
+      pb::MarkMessage& message =
+          *channel_.answer(leadership_.replica(), from_home->first).mutable_mark();
+      *message.mutable_standby_answer()->mutable_question() = from_home->second;
+      *message.mutable_standby_answer()->mutable_standby() = record().standby();
+      continue;
+    }
     pb::MarkAnswer& answer =
         *transport_.to(queries_.front().client).add_control()->mutable_mark_answer();
     answer.set_nonce(queries_.front().nonce);
     *answer.mutable_record() = record();
+    if (queries_.front().wants_rescued_commits) {
+      *answer.mutable_record()->mutable_rescued_commits() =
+          leadership_.group().marks().rescued_commits();
+    }
     answer.set_has_earlier(leadership_.group().marks().is_in_history(queries_.front().earlier));
     if (leadership_.group().level() >= kRestoreJobs) {
       *answer.mutable_record()->mutable_restores() = group::restores_in(record());
@@ -179,6 +196,7 @@ bool MarkCoordinator::advance(Mark& mark, Instant now) {
   patience_ = std::clamp(took, kLeastPatience, kMostPatience);
   next_at_ = now + std::clamp(kRestsPerMark * took, kLeastRest, kLongestRest);
   laggards_.clear();
+  is_awaited_by_backup_ = false;
   mark_.reset();
   return false;
 }
@@ -241,6 +259,7 @@ std::optional<replica::LogIndex> MarkCoordinator::log(pb::MarkStep::Kind kind, c
     step.set_time_ms(mark.flipped_at_ms);
     step.set_run(run_);
     step.set_went_back(mark.went_back);
+    step.set_is_only_watched(run_ != 0 && !is_awaited_by_backup_);
     for (const GroupId group : mark.asked) step.add_groups(raw(group));
   }
   return leadership_.propose(command);

@@ -79,6 +79,9 @@ class MarkCoordinator {
     uint64_t nonce;
     raft::ReadTicket ticket;
     pb::MarkId earlier{};
+    bool wants_rescued_commits = false;
+    // If a home has asked, and not a client.
+    std::optional<std::pair<ReturnPath, pb::MarkMessage::StandbyQuestion>> from_home{};
   };
 
   const pb::MarkRecord& record() const { return leadership_.group().marks().record(); }
@@ -104,6 +107,8 @@ class MarkCoordinator {
   std::deque<Query> queries_;
   replica::LogIndex standby_changed_at_{};
   bool is_wanted_ = false;
+  // Whether a backup has waited for a mark since the last one ended.
+  bool is_awaited_by_backup_ = false;
   Instant next_at_{};
   std::optional<Mark> mark_;
   // Zero until this home has begun a mark at kMarkHistory.
