@@ -22,6 +22,7 @@
 #include "home/maintenance.h"
 #include "home/marks/mark_coordinator.h"
 #include "home/marks/mark_gate.h"
+#include "home/marks/standby_gate.h"
 #include "home/mirror_service.h"
 #include "home/move/load_spreader.h"
 #include "home/move/mover.h"
@@ -118,6 +119,7 @@ class Home {
   void serve_cleared(pb::Continuation& continuation);
   Instant release_cleared();
   Instant release_behind_ends();
+  Instant release_at_standby_gate();
   Instant serve_confirmed();
   void serve_timed(pb::Continuation& continuation);
   // Returns false if the continuation must wait.
@@ -150,6 +152,8 @@ class Home {
   StreamService stream_service_;
   MarkGate mark_gate_;
   MarkCoordinator mark_coordinator_;
+  StandbyGate standby_gate_;
+  WaitQueue at_standby_gate_;
   // Writes that wait at the mark gate, in the order of their arrival.
   WaitQueue uncleared_;
   // Reads that wait for a logged write whose hold may have ended, in the order of their arrival.
