@@ -99,6 +99,13 @@ def test_a_client_of_database_1_changes_no_key(gateway, key):
     assert gateway.wire()("GET", key) == "sold"
 
 
+@pytest.mark.parametrize("first", ["SELECT 1", "MULTI"], ids=["select", "multi"])
+def test_a_command_that_is_too_large_does_not_free_later_ones_to_run(gateway, key, first):
+    assert gateway.wire()("SET", key, "sold") == "OK"
+    gateway.tool("redis-cli", stdin=f"{first}\nSET page {'x' * 1_200_000}\n" + f"DEL {key}\n" * 3)
+    assert gateway.wire()("GET", key) == "sold"
+
+
 def with_subclass(gateway, key, body):
     return ["php", "-r", f"""
         require '{SUBCLASS}';
@@ -110,6 +117,39 @@ def with_subclass(gateway, key, body):
         $redis->connect('127.0.0.1', {gateway.port});
         $redis->set($key, 'alice');
         {body}""", key]
+
+
+def test_a_refused_read_does_not_move_a_client_to_database_0(gateway, key):
+    reads = ["mget([$key])", "scan($cursor)", "hScan($key, $cursor)", "keys('*')", "hGetAll($key)", "time()",
+             "hMGet($key, ['a'])", "hMGet($key, ['a', 'b', 'c'])", "multi()->get($key)->get($key)->exec()"]
+    body = f"$plain = new Redis(); $plain->connect('127.0.0.1', {gateway.port}); $plain->select(16);"
+    body += "".join(f"show(fn() => $plain->{read}); show(fn() => $plain->echo('here'));" for read in reads)
+    shown = output_of(*with_subclass(gateway, key, body + "show(fn() => $plain->del($key));")).split()
+    assert shown == ['"threw"', '"here"'] * len(reads) + ['"threw"']
+
+
+def test_php_throws_at_a_refused_read_after_a_refused_select(gateway, key):
+    body = """foreach ([fn() => $redis->mget([$key]), fn() => $redis->scan($cursor)] as $read) {
+            $redis->select(16);
+            show($read);
+        }"""
+    assert output_of(*with_subclass(gateway, key, body)).split() == ['"threw"'] * 2
+
+
+def test_php_throws_at_a_transaction_of_reads_in_a_pipeline(gateway, key):
+    body = f"""$plain = new Redis();
+        $plain->connect('127.0.0.1', {gateway.port});
+        foreach ([$redis, $plain] as $each) show(fn() => $each->pipeline()->multi()->get($key)->exec()->exec());"""
+    assert output_of(*with_subclass(gateway, key, body)).split() == ['"threw"'] * 2
+
+
+def test_a_locked_php_session_fails_at_its_start(gateway):
+    program = """session_id('buyer');
+        try { echo json_encode(session_start()); } catch (RedisException $error) { echo $error->getMessage(); }"""
+    php = ["php", "-dsession.save_handler=redis", f"-dsession.save_path=tcp://127.0.0.1:{gateway.port}"]
+    assert "locking_enabled" in output_of(*php, "-dredis.session.locking_enabled=1", "-r", program)
+    assert gateway.wire()("GET", "PHPREDIS_SESSION:buyer_LOCK") is None
+    assert output_of(*php, "-r", program) == "true"
 
 
 def test_a_php_pipeline_gets_its_own_replies_after_a_restart(gateway, key):
@@ -144,3 +184,15 @@ def test_a_client_that_was_busy_for_long_gets_only_whole_replies(cluster, new_ga
     wire.replies.peek(1)
     time.sleep(4)
     assert wire.read() == ["x" * 16_000] * 1000
+
+
+def test_a_client_that_has_replies_unread_is_not_reset(gateway):
+    wire = gateway.wire()
+    wire.send(("ECHO", "unread"), ("QUIT",))
+    wire.replies.peek(1)
+    time.sleep(2.5)
+    # A closed socket would answer the first with a reset, which would fail the second.
+    for _ in range(2):
+        wire.send(("PING",))
+        time.sleep(0.1)
+    assert [wire.read(), wire.read()] == ["unread", "OK"] and wire.is_at_end()

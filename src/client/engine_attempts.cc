@@ -142,7 +142,7 @@ void Engine::attempt(PendingCall& pending) {
   if (directory_.get().feature_level() < raw(traits.level) && pending.write.in_doubt.empty()) {
     return finish_below_level(pending, traits.level);
   }
-  if (!settings_.may_write && traits.changes_state) {
+  if (!settings_.may_write && (traits.changes_state || continuation_.has_forecast())) {
     return finish(pending, Outcome::kBadInput,
                   "These credentials are read-only; use some with the role read-write.");
   }
@@ -266,11 +266,6 @@ bool Engine::may_ship(pb::Continuation& continuation, PeerId server) {
       return false;
     }
     large_bytes_this_turn_ += bytes;
-  }
-  if (pending->write.in_doubt.empty() && walk::can_lose_unlogged(continuation.write()) &&
-      directory_.get().feature_level() >= raw(kUnloggedLosers)) {
-    continuation.mutable_write()->set_may_lose_unlogged(true);
-    pending->write.last_marked_attempt = pending->attempt;
   }
   pending->write.note_sent(group,
                            {pending->attempt, pending->sent_to->link, continuation.onward() > 0});

@@ -7,7 +7,7 @@
 #include <charconv>
 #include <utility>
 
-#include "base/check.h"
+#include "base/entropy.h"
 #include "base/probes.h"
 #include "base/uuid.h"
 #include "net/system_clock.h"
@@ -50,7 +50,7 @@ WallTime client::created_at(const RequestId& id) { return from_unix_ms(uuid_time
 
 RequestId RequestId::generate() {
   RequestId id;
-  RT_CHECK(getentropy(id.bytes.data(), id.bytes.size()) == 0);
+  fill_with_entropy(std::as_writable_bytes(std::span(id.bytes)));
   // The kernel of a cloned machine may repeat itself for a while, but its clock's last digits do
   // not.
   const net::SystemClock clock;
@@ -110,12 +110,6 @@ void OpenWrite::note_sent(GroupId group, Doubt attempt) {
   if (is_undated()) return;
   home_time.reset();
   in_doubt.push_back(attempt);
-}
-
-bool OpenWrite::accepts_no(uint64_t attempt) {
-  if (attempt > last_marked_attempt || planted(Bug::kAcceptAnyNo)) return true;
-  rule_out(&Doubt::attempt, attempt);
-  return !RT_REACHED_IF("client: a no came while another attempt was in doubt", !in_doubt.empty());
 }
 
 bool Sessions::identify(OpenWrite& write, Destination destination, Instant now,

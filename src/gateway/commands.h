@@ -43,6 +43,7 @@ struct Transaction {
   // The client did not wait for the reply to MULTI.
   bool is_pipelined = false;
   bool has_had_error = false;
+  size_t commands = 0;
 };
 
 // The state of one connection, which is what a command knows besides its arguments. A command
@@ -56,6 +57,8 @@ struct Context {
   std::string name;
   // The client's library, if it has named itself with CLIENT SETINFO.
   std::string library;
+  // redis-cli does not name itself, but it begins with COMMAND DOCS.
+  bool has_asked_for_docs = false;
 
   bool authenticated = shared_state.settings.password.empty();
   int wrong_passwords = 0;

@@ -194,6 +194,8 @@ bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply
       return true;
     case pb::Command::kExpire:
       return expire(command.expire(), edit);
+    case pb::Command::kRepack:
+      return repack(command.repack(), edit);
     case pb::Command::kRoute:
       return record_route(command.route(), edit);
     case pb::Command::kDirectory:
@@ -226,6 +228,10 @@ bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply
       }
       return true;
     case pb::Command::kMark:
+      if (command.mark().kind() == pb::MarkStep::END_FEEDER) {
+        fences_.end_feeder(command.mark().fence());
+        return true;
+      }
       marks_.apply(command.mark(), {may_be_marked(), directory_});
       return true;
     case pb::Command::kAudit:
@@ -356,6 +362,7 @@ bool Group::adopt(const pb::Command::Adopt& adoption, tree::Edit& edit) {
       owned_branches_.add(edit, {.branch = branch, .epoch = slice.epoch(), .lent = slice.lent()});
   if (owned == nullptr) return false;
 
+  stream_.note_arrival(range);
   marks_.pass(slice.last_mark(), may_be_marked());
   retry_records_.commit_import(records, std::move(*request_id_table));
   if (slice.retention_ms() != 0) {
@@ -426,6 +433,15 @@ bool Group::expire(const pb::Command::Expire& expire, tree::Edit& edit) {
   return true;
 }
 
+bool Group::repack(const pb::Command::Repack& run, tree::Edit& edit) {
+  OwnedBranch* owned = owned_branches_.find(Position{run.low()});
+  if (owned == nullptr || owned->sealed_for) return true;
+  tree::Branch branch = owned->branch;
+  if (!edit.repack(branch, {run.low(), run.high()})) return false;
+  owned->branch = std::move(branch);
+  return true;
+}
+
 bool Group::record_route(const pb::Route& route, tree::Edit& edit) {
   OwnedBranch& owned = *owned_branches_.find(Position{});
   tree::Branch branch = owned.branch;
@@ -456,6 +472,13 @@ bool Group::take_rescue_step(const pb::Rescue& step, tree::Edit& edit) {
   marks_.end_standby();
   if (id_ == kTopGroup && level_ >= kRestoreJobs) marks_.drop_restores(Era{step.era()});
   fences_.forget(KeyRange{});
+  if (step.has_settle() && level_ >= kOrphanRefills) {
+    marks_.note_rescued_commits(step.settle());
+    const bool is_behind = rescue_.revived() || rescue_.went_back();
+    time_.bar_forgotten(
+        is_behind ? KeyRanges{KeyRange{}} : routing::to_ranges(step.settle().emptied()),
+        step.settle().forgotten_until_ms());
+  }
   if (step.has_settle()) rescue_.set_went_back(false);
   if (!step.has_freeze()) rescue_.set_revived(step.has_revive());
   if (step.has_revive()) time_.drop_anchors();

@@ -22,6 +22,7 @@
 #include "replica/reconfiguration.h"
 #include "replica/snapshots.h"
 #include "replica/state_machine.h"
+#include "replica/write_throttle.h"
 
 namespace roamtree::replica {
 
@@ -108,6 +109,7 @@ class Replica {
   PeerId leader() const { return raft_.leader(); }
   // The voters of the latest membership, committed or not.
   const std::vector<PeerId>& members() const { return raft_.membership().voters; }
+  const raft::Membership& latest_membership() const { return raft_.membership(); }
   // During StateMachine::apply, the entry before the one being applied.
   LogIndex applied_index() const { return applied_; }
   // Whether it has recovered since it was opened, and has applied all that its log held by then.
@@ -151,6 +153,10 @@ class Replica {
   std::vector<PeerId> voters_without_room() const {
     return room_.obstacles(raft_, context_.clock.now());
   }
+  // Those of them that keep the rest of their reserve for deletes.
+  std::vector<PeerId> voters_with_room_only_for_deletes() const {
+    return room_for_records_.obstacles(raft_, context_.clock.now());
+  }
   // Those of them for whose disks it must take no write at all.
   std::vector<PeerId> full_voters() const {
     return room_for_any_write_.obstacles(raft_, context_.clock.now());
@@ -178,6 +184,7 @@ class Replica {
 
   const raft::Hint& hint() const { return hint_; }
   void set_hint(raft::Hint hint);
+  void set_disk_wait(Duration wait) { raft_.set_disk_wait(wait); }
   void receive(PeerId from, pb::ReplicaMessage& message);
   void apply(Instant now);
   void flush(Instant now);
@@ -203,6 +210,10 @@ class Replica {
     store_read_at_ = began >= filled_at_ ? began : std::nullopt;
   }
   void release_unused_room() { store_->release_unused(context_.room.is_short()); }
+  // Whether a checkpoint, or the snapshot that this replica needs, has found no room.
+  bool store_lacks_room() const { return checkpoint_lacks_room_ || snapshots_.lacks_room(); }
+  // About how much of a disk the last checkpoint takes.
+  uint64_t disk_bytes() const { return snapshots_.disk_bytes(); }
 
   // ---- For the CheckpointScheduler, after `flush` ----
 
@@ -212,7 +223,7 @@ class Replica {
   size_t checkpointed_bytes() const;
   bool is_checkpointing() const { return checkpointing_; }
   Instant checkpointing_since() const { return checkpointing_ ? checkpoint_began_ : kNever; }
-  // The running checkpoint has found no room on the disk, and is repeated until it does.
+  // The running checkpoint has found no room on the disk, and is begun afresh until it does.
   bool checkpoint_lacks_room() const { return checkpoint_lacks_room_; }
   bool can_checkpoint() const;
   Instant checkpoint_due() const { return checkpoint_due_; }
@@ -247,7 +258,9 @@ class Replica {
   void halt_if_forked();
   void warn_if_superseded();
   void announce_lack_of_room(Instant now);
-  void store_checkpoint();
+  bool is_log_jammed() const;
+  void drop_if_no_room(pb::RaftMessage::Entries& entries);
+  void store_checkpoint(store::Changes changes);
   void note_checkpoint(LogIndex checkpoint, uint64_t stored_bytes, bool named);
   void begin_installation(Instant now);
   void finish_installation();
@@ -265,6 +278,7 @@ class Replica {
   GroupLog log_;
   Pager pager_;
   Snapshots snapshots_;
+  WriteThrottle throttle_{context_, raft_, snapshots_};
   Instant snapshots_due_ = kNever;
   // The outcome of an installation, which waits for the start of a turn.
   std::optional<store::Result<Checkpoint>> installed_;
@@ -276,9 +290,12 @@ class Replica {
   std::optional<uint64_t> stalled_at_;
   Backpressure backpressure_;
   GroupRoom room_;
+  GroupRoom room_for_records_;
   GroupRoom room_for_any_write_;
   Instant announce_lack_at_{};
-  bool announced_full_ = false;
+  Instant drops_entries_until_ = Instant::min();
+  // The last announcement: whether the room left was for deletes, and whether there was none.
+  std::pair<bool, bool> announced_;
   bool was_superseded_ = false;
   bool is_warm_ = false;
   const Instant opened_at_ = context_.clock.now();
@@ -300,8 +317,6 @@ class Replica {
   bool checkpointing_ = false;
   // The checkpoint has yet to begin.
   bool checkpoint_waits_ = false;
-  // What the running checkpoint holds, in case it must be repeated.
-  store::Changes checkpoint_changes_;
   LogIndex checkpoint_index_{};
   bool checkpoint_lacks_room_ = false;
   Instant repeat_checkpoint_at_ = kNever;
