@@ -65,11 +65,13 @@ class AtomicHolds : public AtomicStory {
     Steps reads;
     for (int pair = 0; pair < 400; pair++) {
       for (const std::string& prefix : {one, other}) {
-        holds.push_back(S::put(prefix + std::to_string(1000 + pair), "alice", 1s + pair * 5ms));
+        holds.push_back(S::put(prefix + std::to_string(1000 + pair), "alice", 20s + pair * 5ms));
         reads.push_back(S::get(holds.back().key));
       }
     }
     EXPECT_TRUE(run(holds).ok());
+    // The new rows are spread meanwhile. A move would make the attempt begin again.
+    cluster.wait(19s);
     cluster.world().fabric.conditions().least_delay = 5ms;
     cluster.world().fabric.conditions().most_delay = 12ms;
     cluster.wait(1100ms);

@@ -109,9 +109,14 @@ TEST_P(MovedHold, LosesNothingToWallClocksThatAreALittleWrong) {
   hold();
   ASSERT_EQ(cluster.move({"x", "y"}, target), "");
   EXPECT_LE(earliness_of(cluster, "x hold", ends_at) / 1ms, 0);
-  const Duration late = -earliness_of(cluster, "x distant", distant_end);
-  EXPECT_GE(late / 1ms, 0);
-  EXPECT_LE(late / 1ms, 30);
+  cluster.wait(distant_end - 3ms - cluster.now());
+  if (alice.insert("x distant", "bob").ok()) {
+    EXPECT_GE(cluster.now(), distant_end);
+    return;
+  }
+  // A call is judged by when it began, and its commit may take any time.
+  cluster.wait(distant_end + 25ms - cluster.now());
+  EXPECT_TRUE(alice.insert("x distant", "bob").ok());
 }
 
 // The offer reaches the target's home before any word of the time that it has missed.
