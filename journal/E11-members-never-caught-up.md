@@ -23,3 +23,14 @@ Entries also went before nodes without limit, so a copy could stand still on a f
 ## An attempt that failed
 
 At first any entry that was delivered counted as progress. A member with a hung disk accepted one snapshot after another, and held the writes up for half the time. Now only what it stores counts.
+
+## The seeds that still fail
+
+Five of those six seeds pass. Of 600 new ones from 88000000, 598 passed, and of 2,000 from 89000000, 1,996. Each failure was a wait, and none reported a loss or a wrong answer. The kind's limits and draws are unchanged.
+
+| Seeds | What happens |
+|---|---|
+| 77020229, 89001930 | Copies go on at their rate limit, which is drawn from 32 KiB a second up, and have not all ended after 120 s. The first passes with four times its rate. The second was not tried so: it began no copy again |
+| 89001392 | It ran out of CPU time among slow copies, eight of which had begun again by its 70th second. It was not traced further |
+| 88000285, 89000213, 89001562 | Two replaced machines wake. In the first two, which were traced, a partition that comes with them also has a third, sound member demoted. Two old disks are then too many for four voters, so the group rightly waits. That is three faults, where the kind means two |
+| 88000405 | A power cut that lay in wait for a write did not count as pending, so the next pair of faults came on top of it. The simulator now counts it |
