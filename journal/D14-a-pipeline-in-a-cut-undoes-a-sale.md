@@ -32,3 +32,4 @@ A pipelined write to a key that another has just used can wait for a delayed ack
 ## What remains
 
 If the packet with the close is lost again while no reply is due, the input is that of a client which still waits ([D3](D3-a-paused-gateway-undoes-a-sale.md)).
+So is that of one behind a proxy ([D22](D22-a-pipeline-behind-a-proxy.md)). The tester who showed that also found [D19](D19-a-pipeline-falls-behind-a-reader.md), [D20](D20-a-slow-load-is-refused.md) and [D21](D21-unread-replies-pass-for-evidence.md).

@@ -5,11 +5,13 @@ import contextlib
 import ctypes
 import signal
 import socket
+import ssl
 import struct
 import time
 
 import pytest
 from harness import pause_when, process_state, request_id, wait_until
+from test_gateway_security import make_certs, tls
 
 SEATS = [f"seat{number:03}" for number in range(120)]
 SO_ATTACH_FILTER = 26
@@ -177,6 +179,28 @@ def test_nor_does_one_that_wakes_soon_after_its_client_timed_out(cluster, new_ga
         time.sleep(0.05)
         late.socket.shutdown(socket.SHUT_WR)
     assert late.read().startswith("REFUSED")
+
+
+@pytest.mark.parametrize("version", ["TLSv1_2", "TLSv1_3"])
+def test_over_tls_a_client_that_has_left_is_told_from_one_that_has_sent_all(cluster, new_gateway, key, tmp_path, version):
+    context = tls(make_certs(tmp_path))
+    context.maximum_version = ssl.TLSVersion[version]
+    gateway = new_gateway(cluster, "--tls", tmp_path / "gateway")
+    reader, late = gateway.wire(tls=context), gateway.wire(tls=context)
+    assert late("SET", key, "sold") == "OK"
+    with briefly_paused(gateway):
+        late.send(("SET", key, "held"))
+        late.close()
+
+    def script_is_served():
+        script = gateway.wire(tls=context)
+        script.send(("SET", key + "other", "x"))
+        socket.socket.shutdown(script.socket, socket.SHUT_WR)
+        return script.read() == "OK"
+
+    # On a machine that stalls for half a second, one is refused.
+    wait_until(script_is_served)
+    assert reader("GET", key) == "sold"
 
 
 def test_a_close_is_found_behind_a_pipeline_that_comes_late(cluster, new_gateway, key):

@@ -34,7 +34,16 @@ Connection::Connection(Stream stream, std::string host, SharedState& shared_stat
       opened_at_(now) {}
 
 void Connection::note_event(uint32_t epoll_events) {
-  if (stream_) stream_->note_event(epoll_events);
+  if (!stream_) return;
+  stream_->note_event(epoll_events);
+  probe_if_hung_up();
+}
+
+void Connection::probe_if_hung_up() {
+  if (conversation_.has_calls_in_flight() &&
+      (stream_->has_hung_up() || stream_->has_input_ended())) {
+    stream_->probe();
+  }
 }
 
 bool Connection::serve(std::span<char> buffer, Instant now) {
@@ -47,6 +56,7 @@ bool Connection::serve(std::span<char> buffer, Instant now) {
     has_commands_left = converse(buffer, now);
     was_backed_up = conversation_.is_backed_up();
     write(now);
+    probe_if_hung_up();
   }
   // A client that sends more than sockets hold, without reading, is not merely paused.
   if (stream_->is_broken() || (stream_->has_output_ended() && stream_->has_input_ended()) ||

@@ -64,6 +64,7 @@ class Connection {
   bool converse(std::span<char> buffer, Instant now);
   bool discards_input() const { return stream_->has_output_ended() || ends_at_ || is_slow_reader_; }
   void discard_input(std::span<char> buffer);
+  void probe_if_hung_up();
   void write(Instant now);
 
   std::optional<Stream> stream_;

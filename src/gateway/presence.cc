@@ -14,6 +14,8 @@ constexpr Duration kLeastRetransmission = 200ms;
 constexpr int kRoundTripsToHold = 4;
 constexpr Duration kLeastHold = 5ms;
 constexpr Duration kMostHold = 400ms;
+// A burst is over only after so many chances to read have brought no more of it.
+constexpr int kLooksPerHold = 4;
 // Less input than this fits in one segment, so it keeps no close waiting.
 constexpr size_t kSegmentBytes = 1024;
 // A socket that holds less than this has room for a close.
@@ -30,6 +32,11 @@ Presence::Presence(Instant opened_at, Duration round_trip, std::function<Deliver
       confirmed_(opened_at) {}
 
 void Presence::note_input(Instant now, size_t bytes, bool has_unread) {
+  // Time in which the gateway did not look shows nothing of what was sent.
+  if (looked_at_ < burst_ends_at_) {
+    burst_ends_at_ += std::max(now - looked_at_ - hold_time_ / kLooksPerHold, Duration{});
+  }
+  looked_at_ = now;
   if (bytes > 0 && busy_since_ == kNever) {
     busy_since_ = now;
     // So short a burst has been read to its end.
@@ -130,7 +137,7 @@ Presence::Verdict Presence::begin_once_acknowledged(Instant now, IsUsedSince is_
 }
 
 bool Presence::may_burst_hide_close(Instant now) const {
-  return (has_unread_ || now < burst_ends_at_) && replied_at_ <= busy_since_ &&
+  return (has_unread_ || looked_at_ < burst_ends_at_) && replied_at_ <= busy_since_ &&
          input_bytes_ < kBeyondSocketsBytes && (input_bytes_ >= kBacklogBytes || was_silent(now));
 }
 

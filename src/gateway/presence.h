@@ -119,6 +119,7 @@ class Presence {
   size_t run_bytes_ = 0;
   // When the burst counts as over, unless another whole segment comes first.
   Instant burst_ends_at_ = Instant::min();
+  Instant looked_at_{};
   bool has_sender_caught_up_ = false;
   bool seeks_close_ = false;
   // When more of the burst last came meanwhile. Its sender was not yet waiting for a reply.

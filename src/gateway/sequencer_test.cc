@@ -38,6 +38,15 @@ class SequencerTest : public testing::Test, private Clock {
     send(9, {kGet, key, "read"});
     end("read");
   }
+  // Its first write is to a key that was used during the silence before it.
+  Presence& begin_burst(const std::string& name) {
+    Presence& presence = caller(1).presence;
+    time += 2s;
+    read_elsewhere("seat");
+    presence.note_input(time, 1448, false);
+    send(1, {kPut, "seat", name});
+    return presence;
+  }
   void send(uint64_t connection, Call call) {
     sequencer.add(caller(connection), {}, std::move(call));
     sequencer.start_added();
@@ -229,15 +238,21 @@ TEST_F(SequencerTest, OneAcknowledgementServesManyWritesBesideAReader) {
 }
 
 TEST_F(SequencerTest, ABurstThatTakesLongToComeIsNoStall) {
-  Presence& presence = caller(1).presence;
-  time += 2s;
-  read_elsewhere("seat");
-  presence.note_input(time, 1448, false);
-  send(1, {kPut, "seat", "loaded"});
+  Presence& presence = begin_burst("loaded");
   for (int segment = 0; segment < 2000; segment++, pass(1ms))
     presence.note_input(time, 1448, false);
-  wait_out_holds();
+  for (int look = 0; look < 20; look++, pass(1ms)) presence.note_input(time, 0, false);
   EXPECT_THAT(names(), ElementsAre("loaded"));
+}
+
+TEST_F(SequencerTest, ABurstDoesNotEndWhileTheGatewayIsNotLooking) {
+  Presence& presence = begin_burst("held");
+  for (int pause = 0; pause < 2; pause++) {
+    time += 15ms;
+    pass(1ms);
+    presence.note_input(time, 0, false);
+  }
+  EXPECT_THAT(names(), IsEmpty());
 }
 
 TEST_F(SequencerTest, ABurstIsReadToItsEndBeforeItsFirstWriteToAUsedKey) {

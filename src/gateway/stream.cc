@@ -21,6 +21,7 @@ namespace {
 constexpr size_t kMostUnsentBytes = 4 * net::TlsSession::kRecordBytes;
 // The kernel counts a connection's age in ticks of at most this.
 constexpr Duration kKernelTick = 10ms;
+constexpr char kStartOfRecord = SSL3_RT_APPLICATION_DATA;
 
 tcp_info info_of(int socket) {
   tcp_info info{};
@@ -147,6 +148,10 @@ size_t Stream::transmit(std::string_view bytes) {
 
 // Returns whether nothing is left.
 bool Stream::transmit_encrypted() {
+  if (!tls_->output().empty() && std::exchange(is_one_byte_ahead_, false)) {
+    // Anything else is an alert, after which the connection ends.
+    tls_->consume_output(tls_->output().front() == kStartOfRecord ? 1 : tls_->output().size());
+  }
   tls_->consume_output(transmit(tls_->output()));
   return tls_->output().empty();
 }
@@ -172,6 +177,12 @@ void Stream::end_output() {
     transmit_encrypted();
   }
   shutdown(socket_.get(), SHUT_WR);
+}
+
+void Stream::probe() {
+  if (!tls_ || !is_established() || broken_ || output_ended_) return;
+  if (std::exchange(has_probed_, true) || !tls_->output().empty()) return;
+  is_one_byte_ahead_ = transmit({&kStartOfRecord, 1}) == 1;
 }
 
 void Stream::acknowledge_now() const {
@@ -205,7 +216,9 @@ std::function<bool()> Stream::close_detector() const {
 std::function<Delivery()> Stream::acknowledgement_detector() const {
   return [socket = socket_.get()] {
     const tcp_info info = info_of(socket);
-    Delivery delivery{.has_unacknowledged = info.tcpi_unacked != 0 || info.tcpi_probes != 0};
+    // A reset clears the counts.
+    Delivery delivery{.has_unacknowledged = info.tcpi_unacked != 0 || info.tcpi_probes != 0 ||
+                                            info.tcpi_state == TCP_CLOSE};
     if (has_unsent(socket))
       delivery.silent_while_full = 1ms * info.tcpi_last_ack_recv + kKernelTick;
     return delivery;

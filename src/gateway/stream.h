@@ -55,6 +55,9 @@ class Stream {
   // A sender that has lost packets holds its close back until its bytes are acknowledged, which the
   // kernel would put off for 40 ms.
   void acknowledge_now() const;
+  // With TLS, once: sends the first byte of the next reply's record, which is always the same. A
+  // client that has closed answers with a reset, and one that has only finished sending does not.
+  void probe();
   // Whether the client's last packet, such as its close, came a while after its last data.
   bool has_waited_since_sending() const;
   // Returns whether the kernel holds bytes for which the client has no room yet. Meanwhile, keeps
@@ -94,6 +97,8 @@ class Stream {
   // The bytes that are in the session's output. They count as taken once that has all been sent.
   size_t encrypted_bytes_ = 0;
   bool has_sent_ = false;
+  bool has_probed_ = false;
+  bool is_one_byte_ahead_ = false;
   bool may_have_unsent_ = false;
   bool waits_for_room_ = false;
   bool may_read_ = true;

@@ -1,0 +1,22 @@
+# D22: behind a proxy, a given-up pipeline undoes sales
+
+**Status: open.** No gateway can prevent it, and still run two clients' pipelines on the same keys.
+
+## How it showed
+
+A tester of [D14](D14-a-pipeline-in-a-cut-undoes-a-sale.md)'s fix cut the link between redis-py and a TCP proxy, until the client had timed out. It then sold ten seats through the proxy, and the old pipeline replaced all ten.
+
+## Why no fix is possible
+
+Take two runs. In one, a client sends a pipeline, is cut off, gives up, and sells a seat on a new connection. In the other it is only slow to read, and another client sells the seat.
+The proxy holds the whole pipeline and acknowledges every reply, so the gateway gets the same packets at the same times in both. In the second the write must run, as it does with Redis. RESP has no request that a server could make of a client.
+
+Refusing every pipelined write whose key another has used since it arrived would end the first run safely. It would also fail any load beside a reader, which [D20](D20-a-slow-load-is-refused.md) shows to be plain use. Nor would it be enough, since the write may still be in the proxy when the seat is sold.
+
+## What helps
+
+Conditional writes, or a load balancer that forwards packets and does not end the connection itself.
+
+## Test
+
+`tests/open_bugs/D22` is expected to fail.
