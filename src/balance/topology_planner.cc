@@ -21,6 +21,9 @@ constexpr int kReportsInWait = 3;
 constexpr Duration kLongestCountedDelay = 20ms;
 // After this many report periods, clients have done as they were told, and the reports show it.
 constexpr int kPeriodsPerTransfer = 4;
+// A server is deaf once it has missed the planner's answers for so many periods, and until it has
+// had them for as many. That is longer than a change of planners takes.
+constexpr int kPeriodsOfDeafness = 8;
 
 template <typename Value>
 void add_to_mean(Value& mean, Value sample, bool is_first) {
@@ -39,8 +42,12 @@ void TopologyPlanner::hear(const pb::Report& report, const pb::Directory& direct
   const PeerId id = server_id(report.server().address());
   const bool is_first = !heard_.contains(id);
   if (is_first && heard_.size() >= kMaxServers) return;
-  auto& [server, heard_at, wait] = heard_[id];
+  auto& [server, heard_at, wait, deaf_since, deaf_until] = heard_[id];
   heard_at = now;
+  if (report.indirect()) {
+    if (is_first || now - deaf_until > deafness_time(directory)) deaf_since = now;
+    deaf_until = now;
+  }
   server.id = id;
   server.leads = !report.groups().empty();
   server.callers = report.callers();
@@ -162,7 +169,19 @@ std::vector<TopologyServer> TopologyPlanner::candidates(const pb::Directory& dir
     server.zone = listed.zone();
     server.fellows = std::move(fellows[server.id]);
   }
+  // A server that cannot hear others cannot bring their replies. If most are so, the fault is the
+  // planner's.
+  const auto is_deaf = [this, time = deafness_time(directory)](const TopologyServer& server) {
+    const Heard& heard = heard_.at(server.id);
+    return heard.deaf_until - heard.deaf_since >= time && heard.at - heard.deaf_until <= time;
+  };
+  if (2 * std::ranges::count_if(servers, is_deaf) < std::ssize(servers))
+    std::erase_if(servers, is_deaf);
   return servers;
+}
+
+Duration TopologyPlanner::deafness_time(const pb::Directory& directory) const {
+  return kPeriodsOfDeafness * settings_.period_for(directory.servers_size());
 }
 
 std::vector<RelayShare> TopologyPlanner::shares_in(const pb::Topology& topology) const {

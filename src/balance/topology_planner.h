@@ -41,10 +41,15 @@ class TopologyPlanner {
     Instant at{};
     // As in RelayShare.
     Duration wait{};
+    // The first and last of its latest run of indirect reports, which it sends while the planner's
+    // answers do not reach it.
+    Instant deaf_since{};
+    Instant deaf_until{};
   };
 
   bool hears_most(const pb::Directory& directory) const;
   std::vector<TopologyServer> candidates(const pb::Directory& directory) const;
+  Duration deafness_time(const pb::Directory& directory) const;
   std::vector<RelayShare> shares_in(const pb::Topology& topology) const;
   Demand highest_demand(Demand present, Instant now);
 

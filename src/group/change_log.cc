@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 
 #include "base/bound.h"
@@ -17,6 +18,9 @@ const Bound kMostBytes{"bytes of changes that a replica keeps", kUsualMostBytes,
 // Records are dropped a block at a time.
 constexpr size_t kBlocks = 256;
 static_assert(kUsualMostBytes / kBlocks - 1 <= UINT16_MAX);
+
+// Orders the appends to all logs. Groups' times need not agree.
+std::atomic<uint64_t> appends = 0;
 
 struct [[gnu::packed]] Header {
   uint64_t digest = 0;
@@ -96,6 +100,7 @@ void ChangeLog::append(std::string_view record, std::string_view attachment) {
     blocks_.push_back({.offset = end_.offset});
     blocks_.back().bytes.reserve(std::max(block_bytes, size));
   }
+  blocks_.back().last_append = appends++;
   blocks_.back().starts.push_back(static_cast<uint16_t>(blocks_.back().bytes.size()));
   blocks_.back().bytes.append(reinterpret_cast<const char*>(&header), sizeof header).append(record);
   end_ = {end_.offset + size, XXH3_64bits_withSeed(record.data(), record.size(), end_.digest)};

@@ -35,6 +35,8 @@ class ChangeLog {
   Cursor end() const { return end_; }
   uint64_t first_offset() const { return blocks_.empty() ? end_.offset : blocks_.front().offset; }
   size_t bytes() const { return end_.offset - first_offset(); }
+  // Of the logs of one process, that with the least has the oldest records to drop.
+  uint64_t age_rank() const { return blocks_.empty() ? UINT64_MAX : blocks_.front().last_append; }
   size_t attached_bytes() const { return attached_bytes_; }
   // That of the record at this offset. Empty if it has none, or none any more.
   std::string_view attachment_at(uint64_t offset) const;
@@ -58,6 +60,7 @@ class ChangeLog {
     std::string bytes;
     // Where each header is in those.
     std::vector<uint16_t> starts;
+    uint64_t last_append = 0;
   };
 
   std::deque<Block>::const_iterator block_at(uint64_t offset) const;

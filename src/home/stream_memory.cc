@@ -11,6 +11,10 @@ size_t bytes_of_stream(const replica::Replica* replica) {
   return group_of(*replica).stream().log().bytes();
 }
 
+uint64_t age_rank(const replica::Replica* replica) {
+  return group_of(*replica).stream().log().age_rank();
+}
+
 size_t bytes_attached(const replica::Replica* replica) {
   return group_of(*replica).stream().log().attached_bytes();
 }
@@ -29,7 +33,7 @@ size_t bytes_of_streams(const replica::Host& replicas) {
 
 void trim_streams(replica::Host& replicas, size_t most_bytes) {
   while (total(replicas, bytes_of_stream) > most_bytes) {
-    GroupStateMachine::of(*std::ranges::max(replicas.replicas(), {}, bytes_of_stream))
+    GroupStateMachine::of(*std::ranges::min(replicas.replicas(), {}, age_rank))
         .drop_oldest_changes();
   }
   while (total(replicas, bytes_attached) > most_bytes / 4) {

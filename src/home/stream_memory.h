@@ -8,7 +8,7 @@
 namespace roamtree::home {
 
 size_t bytes_of_streams(const replica::Host& replicas);
-// Drops the oldest changes of the longest streams, until all fit. Their attachments may take a
+// Drops the oldest changes, in whichever stream, until all fit. Their attachments may take a
 // quarter as much again.
 void trim_streams(replica::Host& replicas, size_t most_bytes);
 

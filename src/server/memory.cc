@@ -20,15 +20,16 @@ void scale_bounds(size_t bytes, ServerSettings& settings) {
     replica.cache_bytes += (bytes - kUsualMemoryBytes) / 4 * 3;
     return;
   }
+  // docs/watching.md promises this share.
+  settings.home.max_stream_bytes = settings.home.max_stream_bytes * bytes / kUsualMemoryBytes;
   for (size_t* bound :
        {&replica.cache_bytes, &replica.max_dirty_bytes, &replica.max_uncheckpointed_entry_bytes,
         &replica.max_unapplied_bytes, &replica.tail_bytes, &replica.max_catch_up_bytes,
         &replica.raft.max_uncommitted_bytes, &replica.raft.max_unsynced_bytes,
         &settings.home.max_waiting_bytes, &settings.home.max_logged_bytes,
         &settings.transport.max_pending_bytes, &settings.home.feeds.max_bytes,
-        &settings.home.max_stream_bytes, &settings.walker.cache_bytes,
-        &settings.walker.max_waiting_bytes, &settings.walker.checks.max_waiting_bytes,
-        &settings.transport.max_backlog_bytes}) {
+        &settings.walker.cache_bytes, &settings.walker.max_waiting_bytes,
+        &settings.walker.checks.max_waiting_bytes, &settings.transport.max_backlog_bytes}) {
     *bound = *bound * (bytes - kFixedBytes) / (kUsualMemoryBytes - kFixedBytes);
   }
 }

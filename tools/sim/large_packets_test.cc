@@ -40,6 +40,21 @@ TEST(AHomeThatLosesLargePackets, GivesWayThoughItIsOnlyRead) {
   EXPECT_EQ(failures, 0);
 }
 
+// Its own reports still reach the planner.
+TEST(ARelayThatHearsNoServer, IsReplacedAndStaysOut) {
+  Cluster cluster({.servers = 6});
+  found(cluster);
+  ASSERT_EQ(cluster.fix_relays(2), "");
+  const pb::Topology before = cluster.directory().topology();
+  const bool first_plans = PeerId{before.relays(0)} == cluster.leader_of(kTopGroup).id();
+  SimulatedServer& relay = cluster.server(PeerId{before.relays(first_plans ? 1 : 0)});
+  cluster.intercept([&](const Message& one) { return one.to == relay.address(); });
+  for (int look = 0; look < 3; look++) {
+    cluster.wait(8s);
+    EXPECT_EQ(std::ranges::count(cluster.directory().topology().relays(), raw(relay.id())), 0);
+  }
+}
+
 TEST(AHomeThatLosesLargePackets, ShowsInTheStatusBeforeAnyCallHasSuffered) {
   // The second limit is that of a tunnel between jumbo frames.
   for (const auto& [limit, wait] : {std::pair(1400, 10s), std::pair(8950, 65s)}) {

@@ -219,6 +219,17 @@ TEST_P(WatchStory, AServersStreamsShareOneBound) {
   EXPECT_EQ(next().result.outcome, Outcome::kNo);
 }
 
+TEST_P(WatchStory, OldChangesOfOtherGroupsEndNoFreshToken) {
+  for (int write = 0; write < 8; write++) {
+    for (const char* key : {"b1", "c1"}) bob.put(key, fmt::format("{:8000}", write));
+    changes();
+  }
+  alice.restart();
+  for (int write = 0; write < 12; write++) bob.put("a1", fmt::format("{:8000}", write));
+  cluster.wait(1s);
+  EXPECT_EQ(changes().size(), 12);
+}
+
 TEST_P(WatchStory, ARescueIsReportedAndAGroupFoundedAfterItCanBeLeft) {
   std::deque<SimulatedServer>& servers = cluster.servers();
   for (const size_t lost : {1, 2}) servers[lost].kill();
