@@ -35,12 +35,13 @@ pb::ReplicaReport describe(replica::Replica& replica) {
     report.set_time_behind_ms(std::max<int64_t>(wall_lead_ms, 0));
     report.set_time_ms(home->time_ms());
     report.set_retention_ms(group.retention_ms());
-    report.set_last_instant_ms(group.marks().record().time_ms());
+    report.set_last_instant_ms(group.marks().backup_time_ms());
     report.set_standby_instant_ms(group::standby_time_ms(group.marks().record()));
   }
   for (const PeerId voter : status.membership.voters) report.add_voters(raw(voter));
   for (const PeerId member : status.membership.demoted) report.add_demoted(raw(member));
   for (const PeerId voter : replica.voters_short_of_room()) report.add_short_of_room(raw(voter));
+  report.set_copy_bytes(replica.disk_bytes() + replica.nodes().dirty_bytes());
   report.set_settled(status.settled && status.membership.learners.empty());
   for (const raft::MemberStatus& member : status.members) {
     if (member.up_to_date) report.add_in_step(raw(member.id));

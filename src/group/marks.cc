@@ -7,8 +7,8 @@
 namespace roamtree::group {
 namespace {
 
-// A run lasts as long as group 0's home does, and is listed only if it made a mark.
-constexpr int kMostRuns = 1024;
+// 256 KiB, and over four hours of marks at their highest rate.
+constexpr int kMostRuns = 32'768;
 
 }  // namespace
 
@@ -60,6 +60,12 @@ void Marks::pass(uint64_t mark, bool may_cut) {
   if (standing.has_cut() && standing.has_last_cut()) standing.set_last_cut(mark);
 }
 
+void Marks::note_rescued_commits(const pb::Settlement& settlement) {
+  auto& kept = *state_.mutable_rescued_commits();
+  kept.MergeFrom(settlement.committed_intents());
+  kept.erase(kept.begin(), kept.end() - std::min(kept.size(), kMostRescuedCommits));
+}
+
 void Marks::begin_noting_cuts() {
   if (!standing().has_last_cut()) state_.mutable_standing()->set_last_cut(last());
 }
@@ -81,21 +87,24 @@ void Marks::count(const pb::MarkStep& end) {
   if (end.mark() != record().last_begun()) return;
   RT_REACHED("marks: a mark counted");
   state_.mutable_record()->set_last_counted(end.mark());
+  if (end.is_only_watched()) {
+    state_.mutable_record()->set_backup_time_ms(backup_time_ms());
+  } else {
+    state_.mutable_record()->clear_backup_time_ms();
+  }
   state_.mutable_record()->set_time_ms(end.time_ms());
   if (end.run() == 0) return;
   state_.mutable_record()->set_run(end.run());
   *state_.mutable_counted_groups() = end.groups();
   auto& history = *state_.mutable_history();
   if (end.went_back()) history.Clear();
-  if (history.empty() || history.rbegin()->run() != end.run()) history.Add()->set_run(end.run());
-  history.rbegin()->set_number(end.mark());
+  history.Add(end.run());
   if (history.size() > kMostRuns) history.erase(history.begin());
 }
 
 bool Marks::is_in_history(const pb::MarkId& mark) const {
-  return std::any_of(state_.history().rbegin(), state_.history().rend(), [&](const auto& last) {
-    return last.run() == mark.run() && last.number() >= mark.number();
-  });
+  const auto& runs = state_.history();
+  return mark.run() != 0 && std::find(runs.rbegin(), runs.rend(), mark.run()) != runs.rend();
 }
 
 uint64_t Marks::last_counted_with(GroupId group) const {

@@ -27,8 +27,6 @@ constexpr auto kCounters = std::to_array<Renaming>({
     {"writes", "roamtree_writes_total", "Writes run by this server's homes."},
     {"witnessed_batches", "roamtree_witnessed_batches_total",
      "Batches of replies that a follower was to confirm to their client or relay."},
-    {"unlogged_writes", "roamtree_unlogged_writes_total",
-     "Writes whose condition failed, and that needed no log entry."},
     {"atomics", "roamtree_atomics_total", "Atomics, adds and touches that its homes logged."},
     {"prepares", "roamtree_prepares_total", "Parts of other groups' writes that its homes logged."},
     {"claims", "roamtree_claim_visits_total", "Visits of claims that its homes logged."},
@@ -197,7 +195,7 @@ void add_server(const ServerSnapshot& snapshot, const std::string& directory, Ex
   out.gauge("roamtree_cluster_servers", "Servers in its directory.", snapshot.cluster_servers);
   out.gauge("roamtree_cluster_groups", "Groups in its directory.", snapshot.cluster_groups);
   out.gauge("roamtree_last_instant_age_seconds",
-            "On the leader of group 0, since a backup or a watch last took an instant; else 0.",
+            "On the leader of group 0, since a backup last took an instant; else 0.",
             snapshot.last_instant_age / 1.0s);
   out.gauge("roamtree_standby_lag_seconds",
             "On the leader of a standby's group 0, the age of the instant that it holds; else 0.",
