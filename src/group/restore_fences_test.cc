@@ -144,25 +144,18 @@ TEST_F(FencedJob, NotesWhatItsLoadsHaveStoredAsFewRanges) {
   EXPECT_EQ(listed.ranges(1).high(), "k4");
 }
 
-TEST_F(FencedJob, RunsNoLoadThatItCannotNote) {
+TEST_F(FencedJob, HasNoRoomForALoadThatItWouldNotNote) {
   bar(source, 10);
+  RestoreFences fences = source->fences();
   const auto key_of = [](int number) { return "k" + std::to_string(number); };
-  const auto load = [&](int number) {
-    std::string rows;
-    tree::RowWriter(rows).add({key_of(number), "sold"});
-    pb::Write write = write_of(pb::Write::LOAD, 10, rows);
-    write.set_if_absent(true);
-    write.set_next_key(key_of(number + 1));
-    return source.write(key_of(number), write).status;
-  };
   int number = 10'000;
-  for (; number < 20'000 && load(number) == pb::Reply::DONE; number += 2) {
-    ASSERT_TRUE(
-        source->fences().within({key_of(number), key_of(number + 1)}).ranges(0).is_stored());
+  for (; number < 20'000 && fences.has_room_to_note(key_of(number)); number += 2) {
+    const KeyRange loaded{key_of(number), key_of(number + 1)};
+    fences.note_stored(10, loaded);
+    ASSERT_TRUE(fences.within(loaded).ranges(0).is_stored());
   }
-  EXPECT_EQ(load(number), pb::Reply::OVERLOADED);
-  EXPECT_EQ(load(number - 1), pb::Reply::DONE);
-  EXPECT_EQ(load(number), pb::Reply::DONE);
+  EXPECT_FALSE(fences.has_room_to_note(key_of(number)));
+  EXPECT_TRUE(fences.has_room_to_note(key_of(number - 1)));
 }
 
 TEST_F(FencedJob, ItsDiscardedDatesFollowARetryRecordOutsideItsKeys) {

@@ -107,6 +107,8 @@ TEST_F(MarkStory, AnOldFeedersFenceMakesWritesNeedGroup0OnlyUntilThatHasAnswered
   home.kill();
   EXPECT_TRUE(alice.put(key, "sold again").ok());
   EXPECT_EQ(later_questions.caught(), 0);
+  const auto* replica = cluster.home_of(key).process().replicas().find(cluster.owner_of(key));
+  EXPECT_FALSE(home::group_of(*replica).fences().may_have_old_feeder());
   home.start();
 }
 
