@@ -68,7 +68,7 @@ bool is_another_library(std::string_view name) {
 // phpredis does not name itself, but it speaks only RESP2, and spells its commands in capitals.
 bool might_be_phpredis(std::string_view name, const Context& context) {
   return context.protocol == Protocol::kResp2 && std::ranges::none_of(name, absl::ascii_islower) &&
-         !is_another_library(context.library);
+         !is_another_library(context.library) && !context.has_asked_for_docs;
 }
 
 // At an error in reply to one of these, phpredis does not throw. Its mget() and keys() return
@@ -77,8 +77,7 @@ bool might_be_phpredis(std::string_view name, const Context& context) {
 bool might_mislead_phpredis(std::string_view name, const Context& context) {
   constexpr auto kNames =
       std::to_array<std::string_view>({"MGET", "KEYS", "SCAN", "HSCAN", "SSCAN", "ZSCAN"});
-  // A client that lost its connection might come back to database 0.
-  if (!might_be_phpredis(name, context) || context.wants_other_database) return false;
+  if (!might_be_phpredis(name, context)) return false;
   if (context.transaction) return name == "EXEC" && !context.transaction->has_had_error;
   return std::ranges::count(kNames, name) > 0 ||
          (find_command(name) == nullptr && is_among(name, kMissingWithSilentErrors));
@@ -129,6 +128,7 @@ std::optional<Job> plan_transaction(std::string_view name, Context& context) {
     transaction->has_had_error = true;
     throw Rejection(kRefusal);
   }
+  transaction->commands++;
   return Job{.reply = reply::status("QUEUED")};
 }
 
@@ -139,6 +139,21 @@ void check_prefixes(const Job& job, const Prefixes* prefixes) {
     if (call.is_for_impossible_row() || contains_key(prefixes->writable(), call.key)) continue;
     throw Rejection("NOPERM " + prefixes->explain_refusal("write '" + escape(call.key) + "'"));
   }
+}
+
+// phpredis releases a session's lock by a script. If that fails, later requests report their
+// sessions as saved, and store nothing. It does throw at this refusal.
+void check_session_lock(std::string_view name, const Job& job, const Context& context) {
+  if (name != "SET" || !might_be_phpredis(name, context)) return;
+  const Call& call = job.calls.front();
+  if (call.kind != Call::Kind::kInsert || !call.key.ends_with("_LOCK")) return;
+  // Its value is the host's name, a bar, and the process's ID.
+  const size_t bar = call.value.rfind('|');
+  uint32_t process = 0;
+  if (bar == std::string::npos || !absl::SimpleAtoi(call.value.substr(bar + 1), &process)) return;
+  throw unsupported(
+      "PHP could never release this session's lock, since roamtree runs no scripts; turn "
+      "redis.session.locking_enabled off.");
 }
 
 void check_access(const Command& command, const Context& context) {
@@ -152,6 +167,27 @@ void check_access(const Command& command, const Context& context) {
   if (context.shared_state.settings.has_read_only_credentials) {
     throw Rejection("NOPERM This gateway's credentials are read-only.");
   }
+}
+
+// A client that has asked for another database must keep its connection, since its next would be in
+// database 0. So it gets the error in place of each element of a reply, where phpredis does throw.
+Job refuse_unmistakably(std::string_view name, size_t elements, const std::string& error,
+                        const Context& context) {
+  if (!context.wants_other_database || !context.authenticated) {
+    return {.reply = error, .fails_by_closing = true};
+  }
+  elements = std::clamp<size_t>(elements, 1, kMaxRows);
+  std::string reply = name.ends_with("SCAN") ? reply::array(2) + reply::bulk("0") : "";
+  reply += reply::array(elements);
+  for (; elements > 0; elements--) reply += error;
+  return {.reply = std::move(reply)};
+}
+
+// How many elements the client expects. Where any number will do, some need pairs.
+size_t elements_of_reply(const Words& words, const Context& context) {
+  if (context.transaction) return context.transaction->commands;
+  if (words.front() == "HMGET" && words.size() > 2) return words.size() - 2;
+  return words.front() == "MGET" ? words.size() - 1 : 2;
 }
 
 }  // namespace
@@ -188,20 +224,26 @@ Job plan_next_command(Arguments& arguments, Context& context) {
   }
   check_access(*command, context);
   Job job = command->plan(arguments, context);
+  check_session_lock(name, job, context);
   check_prefixes(job, context.shared_state.settings.prefixes.get());
   return job;
 }
 
 Job plan_for_fault(const RequestReader& reader, const Context& context) {
   const bool is_beyond_limits = reader.is_beyond_limits();
-  return {.reply = reply::error(fmt::format(
-              "{} Protocol error: {}", is_beyond_limits ? "UNSUPPORTED" : "ERR", reader.fault())),
-          .fails_by_closing = is_beyond_limits && might_mislead_phpredis(reader.name(), context)};
+  // A transaction fails only at its EXEC.
+  if (is_beyond_limits && context.transaction) return {.reply = reply::status("QUEUED")};
+  const std::string error = reply::error(fmt::format(
+      "{} Protocol error: {}", is_beyond_limits ? "UNSUPPORTED" : "ERR", reader.fault()));
+  if (!is_beyond_limits || !might_mislead_phpredis(reader.name(), context)) return {.reply = error};
+  return refuse_unmistakably(reader.name(), 1, error, context);
 }
 
 Job plan(Words words, Context& context) {
   const bool fails_by_closing =
       might_mislead_phpredis(words.front(), context) && has_the_form_of_phpredis(words);
+  const std::string name = fails_by_closing ? words.front() : "";
+  const size_t elements = elements_of_reply(words, context);
   Arguments arguments(std::move(words));
   try {
     Job job = plan_next_command(arguments, context);
@@ -211,7 +253,9 @@ Job plan(Words words, Context& context) {
         context.overlap == Overlap::kNone || (context.overlap == Overlap::kReads && job.is_write());
     return job;
   } catch (const Rejection& rejection) {
-    return {.reply = reply::error(rejection.what()), .fails_by_closing = fails_by_closing};
+    const std::string error = reply::error(rejection.what());
+    return fails_by_closing ? refuse_unmistakably(name, elements, error, context)
+                            : Job{.reply = error};
   }
 }
 

@@ -12,6 +12,7 @@
 #include <string_view>
 #include <variant>
 
+#include "gateway/presence.h"
 #include "gateway/settings.h"
 #include "net/credentials.h"
 #include "net/handshake_worker.h"
@@ -54,14 +55,16 @@ class Stream {
   // A sender that has lost packets holds its close back until its bytes are acknowledged, which the
   // kernel would put off for 40 ms.
   void acknowledge_now() const;
-  // How long the client has acknowledged nothing, if the kernel has had to send again meanwhile.
-  std::optional<Duration> time_cut_off() const;
+  // Whether the client's last packet, such as its close, came a while after its last data.
+  bool has_waited_since_sending() const;
   // Returns whether the kernel holds bytes for which the client has no room yet. Meanwhile, keeps
   // the kernel from ending the connection after `silence`, which would cut a reply short.
   bool wait_for_room(Duration silence);
   // Returns a function, for any thread, that tells whether the client has closed. Its answer means
   // nothing once the stream has been destroyed.
   std::function<bool()> close_detector() const;
+  // Likewise, what has become of the replies.
+  std::function<Delivery()> acknowledgement_detector() const;
 
   bool may_read() const { return step_ ? step_->is_done() : may_read_; }
   bool has_hung_up() const { return hung_up_; }

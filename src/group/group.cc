@@ -194,10 +194,13 @@ bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply
       return true;
     case pb::Command::kExpire:
       return expire(command.expire(), edit);
+    case pb::Command::kRepack:
+      return repack(command.repack(), edit);
     case pb::Command::kRoute:
       return record_route(command.route(), edit);
     case pb::Command::kDirectory:
-      if (directory_.version() == 0 || command.directory().version() == directory_.version() + 1) {
+      if (directory_.version() == 0 || command.directory().version() == directory_.version() + 1 ||
+          (rescue_.went_back() && command.directory().version() > directory_.version())) {
         directory_ = command.directory();
       }
       return true;
@@ -359,6 +362,7 @@ bool Group::adopt(const pb::Command::Adopt& adoption, tree::Edit& edit) {
       owned_branches_.add(edit, {.branch = branch, .epoch = slice.epoch(), .lent = slice.lent()});
   if (owned == nullptr) return false;
 
+  stream_.note_arrival(range);
   marks_.pass(slice.last_mark(), may_be_marked());
   retry_records_.commit_import(records, std::move(*request_id_table));
   if (slice.retention_ms() != 0) {
@@ -370,7 +374,8 @@ bool Group::adopt(const pb::Command::Adopt& adoption, tree::Edit& edit) {
   if (group::has_holds(slice)) hold_shift_.import_from(slice, time_.now_ms());
   rows_ += row_change;
   *outcome.mutable_route() = routing::make_route(owned->branch.range, {id_, owned->epoch});
-  stream_.note_adoption(source, slice, marks_.last() + 1);
+  outcome.set_adoption_id(adoption.adoption_id());
+  stream_.note_adoption(source, slice, name_for_readers(outcome), marks_.last() + 1);
   untouched_slices_.note_adoption(source, range, time_.now_ms());
   owned_branches_.note_received(source, outcome);
   return true;
@@ -388,7 +393,7 @@ bool Group::end_move(const pb::Command::EndMove& end, tree::Edit& edit) {
   RT_REACHED("home: a move was finished");
   intents_.forget(range);
   fences_.forget(range);
-  stream_.note_moved_away(range, target, partner.last_sent);
+  stream_.note_moved_away(range, target, name_for_readers(end.outcome()));
   owned_branches_.forget_sealed(target);
   rows_ -= end.rows();
   return true;
@@ -425,6 +430,15 @@ bool Group::expire(const pb::Command::Expire& expire, tree::Edit& edit) {
     owned_branches_.find(Position{low})->branch = std::move(branch);
   }
   rows_ += edit.row_change();
+  return true;
+}
+
+bool Group::repack(const pb::Command::Repack& run, tree::Edit& edit) {
+  OwnedBranch* owned = owned_branches_.find(Position{run.low()});
+  if (owned == nullptr || owned->sealed_for) return true;
+  tree::Branch branch = owned->branch;
+  if (!edit.repack(branch, {run.low(), run.high()})) return false;
+  owned->branch = std::move(branch);
   return true;
 }
 

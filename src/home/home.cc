@@ -34,16 +34,16 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
       least_relabelling_(settings.least_relabelling),
       leadership_(replica, group, clock_, transport_),
       expirer_(settings.expiry, leadership_, transport_, server.expiry_budget),
+      hold_ends_(leadership_, expirer_),
       mirror_service_(settings.feeds, leadership_, responder_, expirer_, transport_, server.random,
                       server.counters),
       provisional_(settings, leadership_, expirer_, transport_, server.counters,
                    server.provisional_memory),
       reader_(leadership_, responder_, walker_, mirror_service_, expirer_, provisional_, clock_,
               server.counters, transport_.self(), settings.scan_window_bytes),
-      losers_(leadership_, responder_, expirer_, provisional_, server.counters),
       mover_(settings, leadership_, server.move_channel, walker_.routes(), clock_, transport_,
              server.recorder, server.counters),
-      receiver_(leadership_, server.move_channel, mover_, server.meter),
+      receiver_(leadership_, server.move_channel, mover_, server.meter, server.random),
       order_follower_(settings, leadership_, mover_, server.meter, server.planner_advice),
       spreader_(settings, leadership_, mover_, server.planner_advice),
       preparer_(settings, leadership_, mover_, responder_, server.planner_advice),
@@ -53,25 +53,43 @@ Home::Home(replica::Replica& replica, const group::Group& group, const Settings&
       standby_gate_(leadership_, server.move_channel),
       at_standby_gate_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
       uncleared_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
+      behind_ends_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
       unconfirmed_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
       waiting_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
       held_(settings, server.wait_budget, clock_, responder_, outages_, &replica),
       writer_(leadership_, responder_, expirer_, spreader_, waiting_, outages_, clock_,
               server.recorder, server.counters, settings.max_logged_bytes),
-      atomic_writes_(leadership_, writer_, mark_gate_, responder_, waiting_, walker_, clock_,
-                     server.random),
+      atomic_writes_(leadership_, writer_, hold_ends_, mark_gate_, responder_, waiting_, walker_,
+                     clock_, server.random),
       maintenance_(settings, leadership_, server.directory, config_for(settings),
                    settings.tidy_interval),
       timekeeper_(settings, leadership_, clock_, transport_) {}
 
 void Home::take(pb::Continuation& continuation, const Arrival& arrival) {
   continuation.clear_pins_seen();
-  if (answer_on_arrival(continuation, arrival)) return;
-  if (may_lose_unlogged(continuation) && id() != kTopGroup) losers_.note_arrival(continuation);
+  continuation.clear_began_by_ms();
+  if (hold_ends_.reads_wait_from() != kNever && !walk::changes_state(continuation)) {
+    if (const Instant now = clock_.now(); now >= hold_ends_.reads_wait_from()) {
+      behind_ends_.add(continuation, now);
+      return;
+    }
+  }
+  if (!atomic_writes_.is_near_an_end() && answer_on_arrival(continuation, arrival)) return;
   if (walk::travels(continuation.write().kind())) {
     leadership_.refresh_clocks(clock_.now());
     writer_.note_arrival(continuation);
   }
+  confirm(continuation);
+}
+
+Instant Home::release_behind_ends() {
+  hold_ends_.forget_applied();
+  if (behind_ends_.size() == 0) return kNever;
+  return behind_ends_.run_confirmed(hold_ends_.reads_wait_from() - 1ns,
+                                    [this](pb::Continuation& read) { confirm(read); });
+}
+
+void Home::confirm(pb::Continuation& continuation) {
   if (!needs_confirmation(continuation)) return serve(continuation);
   unconfirmed_.add(continuation, leadership_.take_read_ticket());
 }
@@ -105,8 +123,8 @@ bool Home::needs_confirmation(const pb::Continuation& continuation) const {
   }
   if (id() == kTopGroup) return false;
   if (continuation.has_read_changes()) return stream_service_.needs_confirmation(continuation);
-  return (may_lose_unlogged(continuation) && !planted(Bug::kLoseUnconfirmed)) ||
-         !walk::changes_state(continuation) || writer_.depends_on_time(continuation);
+  return !walk::changes_state(continuation) || writer_.depends_on_time(continuation) ||
+         atomic_writes_.is_near_an_end();
 }
 
 Instant Home::serve_confirmed() {
@@ -187,7 +205,8 @@ bool Home::run(pb::Continuation& continuation, Instant now, const Located& locat
     }
     return true;
   }
-  if (owned == nullptr || (owned->sealed_for && mover_.is_adopted_by(*owned->sealed_for))) {
+  if (owned == nullptr ||
+      (owned->sealed_for && mover_.adoption_by(*owned->sealed_for) != nullptr)) {
     back_up(continuation, now);
     return true;
   }
@@ -200,9 +219,6 @@ bool Home::run(pb::Continuation& continuation, Instant now, const Located& locat
         at_standby_gate_.add(continuation, standby_gate_.take_ticket());
         return true;
       }
-      if (may_lose_unlogged(continuation) && losers_.answer(continuation, *owned, located.place))
-        return true;
-      if (provisional_.has_begun()) return false;
       return atomic_writes_.write(continuation, *owned, now);
     case pb::Continuation::kOutcomeQuery:
       atomic_writes_.tell_outcome(continuation, *owned);
@@ -265,10 +281,11 @@ void Home::back_up(pb::Continuation& continuation, Instant now) {
   walker_.back_up(continuation);
 }
 
-void Home::reset_time() {
+void Home::reset_time(const pb::ResetTimeRequest& request) {
   const Instant now = clock_.now();
   leadership_.refresh_clocks(now);
   if (is_below_oldest_level() || !leadership_.is_followed(now)) return;
+  if (request.has_wall_ms() && !timekeeper_.are_wall_clocks_near(request.wall_ms())) return;
   if (wall_lead_ms() != 0) return timekeeper_.follow_wall_clocks(now);
   if (leadership_.group().may_be_filled_by_records_ahead()) {
     pb::Command purge;
@@ -307,7 +324,9 @@ Instant Home::turn() {
   Instant wake = maintenance_.turn(now);
   if (leadership_.group().id() != kTopGroup) wake = std::min(wake, order_follower_.turn(now));
   wake = std::min(wake, mover_.turn(now));
+  wake = std::min(wake, repacker_.turn(now));
   wake = std::min(wake, provisional_.turn(now));
+  wake = std::min(wake, release_behind_ends());
   wake = std::min(wake, serve_confirmed());
   wake = std::min(wake, release_cleared());
   wake = std::min(wake, release_held(now));
@@ -348,6 +367,7 @@ std::vector<pb::Continuation> Home::step_down() {
   std::vector<pb::Continuation> waiting = waiting_.take_all();
   std::ranges::move(held_.take_all(), std::back_inserter(waiting));
   std::ranges::move(uncleared_.take_all(), std::back_inserter(waiting));
+  std::ranges::move(behind_ends_.take_all(), std::back_inserter(waiting));
   std::ranges::move(at_standby_gate_.take_all(), std::back_inserter(waiting));
   std::ranges::move(unconfirmed_.take_all(), std::back_inserter(waiting));
   atomic_writes_.step_down(waiting);

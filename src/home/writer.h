@@ -6,9 +6,8 @@
 //   3. Every replica applies the entry alike, and the Group decides its result (group/group.h).
 //   4. `applied` is given that result, and only then is the caller answered.
 //
-// A write that comes here is logged even if its condition will fail; losers.h has the others. If
-// the home is deposed between 2 and 4, the caller is told that the outcome is in doubt, and may
-// retry with the same request ID.
+// So a write goes through the log even if its condition will fail. If the home is deposed between 2
+// and 4, the caller is told that the outcome is in doubt, and may retry with the same request ID.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -97,6 +96,7 @@ class Writer {
   // Call this when a write that travels (walk/travel.h) arrives. It may meet any hold, so it will
   // wait until the group's time has reached the start of its call, if some hold ends by then.
   void note_arrival(pb::Continuation& travel) const;
+  bool awaits_ended_holds(const pb::Continuation& travel) const;
   // Whether the write takes a hold, or may meet one, so that its outcome depends on the time.
   bool depends_on_time(const pb::Continuation& write) const;
   // Whether the group has any hold, or may have one once its log has been applied.
@@ -118,10 +118,8 @@ class Writer {
 
  private:
   bool may_meet_hold(std::string_view key) const;
-  bool is_a_step_about_to_end(const pb::Continuation& write);
   bool may_log(const pb::Continuation& continuation, const group::OwnedBranch& owned);
   bool is_dated_after_a_stale_time(const pb::Continuation& continuation) const;
-  bool awaits_ended_holds(const pb::Continuation& travel) const;
   bool may_conflict(const pb::Continuation& continuation) const;
   // `leaf` covers the key, and is null if it is not in memory.
   bool log(pb::Continuation& continuation, const tree::Node* leaf, uint64_t ttl_from_ms,

@@ -127,6 +127,17 @@ bool Host::has_data_of(uint64_t cluster) const {
   });
 }
 
+const Checkpoint* Host::own_checkpoint_of(GroupId group) const {
+  const auto found = slots_.find(group);
+  if (found == slots_.end()) return nullptr;
+  const Slot& slot = found->second;
+  if (!slot.opened || !slot.opened->ok()) return nullptr;
+  const LogOwner& owner = slot.origin.log.owner;
+  const bool is_own =
+      owner.server == context_.transport.self() && owner.cluster == slot.opened->value.cluster;
+  return is_own ? &slot.opened->value : nullptr;
+}
+
 void Host::create(GroupId group, std::vector<PeerId> members, bool may_found) {
   if (!failure_.ok()) return;
   const auto [place, is_new] = slots_.try_emplace(group);
@@ -201,10 +212,14 @@ void Host::forget_records(GroupId group, Slot& slot) {
 }
 
 void Host::destroy(GroupId group) {
-  if (!holds(group) || !failure_.ok()) return;
+  if (!holds(group) || !failure_.ok() || quarantined_.is_adding(group)) return;
   close(group);
   destroy_store(group);
   quarantined_.release_unwanted(group);
+}
+
+void Host::give_up(GroupId group) {
+  if (failure_.ok()) replace_by_empty(group, slots_.at(group), /*keeps_copy=*/false);
 }
 
 void Host::withdraw(GroupId group, const std::string& why) {
@@ -268,6 +283,8 @@ void Host::apply() {
   }
   if (!failure_.ok()) return;
   const Instant now = context_.clock.now();
+  const Duration log_wait = context_.log.is_writing() ? now - batch_sent_at_ : Duration{};
+  for (Replica* replica : open_) replica->set_disk_wait(log_wait);
   for (Replica* replica : open_) replica->apply(now);
   release_quarantined();
 }
@@ -287,6 +304,7 @@ void Host::continue_opening(GroupId group, Slot& slot) {
   }
   store::Status& status = slot.opened->status;
   if (status.ok()) status = slot.opened->value.check_owner(cluster, group);
+  if (status.ok()) status = slot.opened->value.check_fits(slot.origin.log);
   if (!status.ok()) return rebuild(group, slot, status);
   keep_stranded(group, slot);
   if (quarantined_.is_busy(group)) return;
@@ -308,18 +326,22 @@ void Host::rebuild(GroupId group, const Slot& slot, const store::Status& error) 
   RT_REACHED("replica: a damaged replica was discarded");
   spdlog::warn("{} The replica of group {} has been set aside, and will be rebuilt from its peers.",
                error.sentence, raw(group));
+  replace_by_empty(group, slot,
+                   /*keeps_copy=*/slot.replica == nullptr || !slot.replica->is_empty());
+}
+
+void Host::replace_by_empty(GroupId group, const Slot& slot, bool keeps_copy) {
   // The members come from the hint, because a log that is behind names members that are gone, and
   // other replicas would wait for those.
   std::vector<PeerId> members = slot.hint().members;
   const Replica* replica = slot.replica.get();
-  const bool is_empty = replica != nullptr && replica->is_empty();
   const Era later_era =
       std::max(slot.later_era, replica != nullptr
                                    ? std::max(replica->later_era(), era_of(raw(replica->term())))
                                    : era_of(raw(slot.origin.log.hard_state.term)));
   const ReplayedLog log = replica != nullptr ? replica->log_after_checkpoint() : slot.origin.log;
   close(group);
-  if (is_empty) {
+  if (!keeps_copy) {
     destroy_store(group);
   } else {
     replicas_lost_++;
@@ -348,6 +370,7 @@ Instant Host::flush() {
       context_.transport.cluster() != 0 && has_started() && !quarantined_.is_busy();
   Instant deadline = retry_for_room(now);
   deadline = std::min(deadline, scrubber_.run(open_, now));
+  deadline = std::min(deadline, log_scrubber_.run(open_, now));
   deadline = std::min(deadline, checkpoint_scheduler_.run(open_, may_release_log, now));
   if (!std::exchange(had_head_start_, false)) {
     deadline = std::min(deadline, flush_log(now));
@@ -363,15 +386,17 @@ Instant Host::flush() {
 
 // Returns when to call again.
 Instant Host::retry_for_room(Instant now) {
+  if (std::ranges::any_of(open_, &Replica::store_lacks_room)) context_.log.give_room_back();
   const bool lacks_store =
       open_.size() < slots_.size() &&
       std::ranges::any_of(slots_, [](const auto& each) { return each.second.lacks_room(); });
-  if (!lacks_store && !context_.log.lacks_room()) return kNever;
+  if (!lacks_store && !context_.log.lacks_room() && !quarantined_.lacks_room()) return kNever;
   if (now < retry_at_) return retry_at_;
   if (now > retry_at_ + kRoomWarningPause) {
     spdlog::warn("The disk is full; make room on the one that holds {}.", disk_.location());
   }
   context_.log.retry();
+  quarantined_.retry();
   for (auto& [group, slot] : slots_) {
     if (!slot.lacks_room()) continue;
     slot.opened.reset();

@@ -40,6 +40,7 @@ Replica::Replica(Context& context, GroupId group, Origin origin)
       applied_(origin.checkpoint.raft.last.index) {
   is_warm_ = (origin.was_warm || context.settings.trust_disk) && raft_.is_established();
   if (store_->was_read_whole_at_open()) store_read_at_ = opened_at_;
+  is_refilling_ = is_empty() && !hint_.may_found;
   halt_if_forked();
   note_checkpoint(applied_, origin.checkpoint.stored_bytes, origin.checkpoint.cluster != 0);
   machine_ = context_.make_machine(*this, origin.checkpoint.machine);
@@ -82,15 +83,21 @@ Soundness Replica::soundness() const {
           .has_read_store = has_read_store()};
 }
 
+// With no leader a refill cannot end, and a rescue must not wait for that.
+bool Replica::has_read_store(Instant since) const {
+  return store_read_at_ >= since && !context_.log_is_damaged &&
+         !(is_refilling_ && raft_.has_leader());
+}
+
 bool Replica::is_keeping_up() const {
   const size_t unapplied = raft_.bytes_after(applied_) - raft_.bytes_after(raft_.commit_index());
-  return !backpressure_.accepting &&
+  return !backpressure_.accepting && !is_log_jammed() &&
          !RT_REACHED_IF("bound: unapplied bytes",
                         unapplied > context_.settings.max_unapplied_bytes);
 }
 
 std::optional<LogIndex> Replica::propose(std::string command, raft::EntryKind kind) {
-  if (!is_keeping_up()) return std::nullopt;
+  if (!is_keeping_up() || throttle_.holds_writes()) return std::nullopt;
   return raft_.propose(std::move(command), kind);
 }
 
@@ -141,10 +148,37 @@ void Replica::receive(PeerId from, pb::ReplicaMessage& message) {
     RT_REACHED("replica: a voter that heard the leader refused a takeover");
     message.mutable_raft()->mutable_vote_request()->clear_leader_silence_us();
   }
+  if (message.raft().has_append() && (context_.room.is_full() || is_log_jammed())) {
+    drop_if_no_room(*message.mutable_raft()->mutable_append()->mutable_entries());
+  }
   if (message.has_raft()) return raft_.receive(from, message.raft(), context_.clock.now());
+  if (message.keeps_room_for_deletes() || message.is_full()) {
+    room_for_records_.note_lack(from, raft_, context_.clock.now());
+  }
   if (message.is_full()) room_for_any_write_.note_lack(from, raft_, context_.clock.now());
   if (message.lacks_room()) return room_.note_lack(from, raft_, context_.clock.now());
   snapshots_.receive(from, message, context_.clock.now());
+}
+
+// The log frees nothing until all that it has gathered is written, so that must stay small.
+bool Replica::is_log_jammed() const {
+  constexpr uint64_t kMostBacklogBytes = 1 << 20;
+  return context_.log.lacks_room() && context_.log.backlog_bytes() > kMostBacklogBytes;
+}
+
+// Leaves a heartbeat, as if the network had lost the entries. What is left of a full log is for the
+// small entries that reads depend on.
+void Replica::drop_if_no_room(pb::RaftMessage::Entries& entries) {
+  constexpr size_t kMostBytes = 64 << 10;
+  const Instant now = context_.clock.now();
+  if (is_log_jammed() || (entries.packed().size() > kMostBytes && full_voters().empty())) {
+    drops_entries_until_ = now + DiskRoom::kRetryInterval;
+  }
+  if (now >= drops_entries_until_) return;
+  const raft::LogPosition committed = raft_.position(raft_.commit_index());
+  entries.set_previous_term(raw(committed.term));
+  entries.set_previous_index(raw(committed.index));
+  entries.clear_packed();
 }
 
 void Replica::apply(Instant now) {
@@ -153,8 +187,23 @@ void Replica::apply(Instant now) {
   if (can_report_syncs()) raft_.synced(log_.take_synced_writes(), now);
   // A leader counts its acknowledgements here, so that they are answered in this turn.
   if (leads()) poll(now);
+  throttle_.update(now);
   if (can_apply()) apply_committed();
   if (is_healthy()) recovered_at_ = std::min(recovered_at_.value_or(last_index()), last_index());
+  if (is_refilling_) store_refill(now);
+}
+
+// A small group is refilled from its leader's entries, which only a checkpoint puts in the store.
+void Replica::store_refill(Instant now) {
+  if (!refill_end_ && is_healthy() && raft_.is_in_step(now)) refill_end_ = raft_.commit_index();
+  if (refill_end_ && applied_ >= *refill_end_) checkpoint_due_ = std::min(checkpoint_due_, now);
+}
+
+void Replica::note_filled() {
+  is_refilling_ = false;
+  refill_end_.reset();
+  store_read_at_.reset();
+  filled_at_ = context_.clock.now();
 }
 
 bool Replica::can_report_syncs() const {
@@ -201,13 +250,17 @@ void Replica::prefetch() {
 }
 
 void Replica::flush(Instant now) {
+  // A checkpoint that waits for room gives way to a snapshot, which makes it needless.
+  if (repeat_checkpoint_at_ != kNever && snapshots_.can_install()) {
+    repeat_checkpoint_at_ = kNever;
+    checkpointing_ = checkpoint_lacks_room_ = false;
+  }
   if (snapshots_.can_install() && !checkpointing_) begin_installation(now);
   if (!snapshots_.is_idle() && is_keeping_up() && raft_.disk_keeps_up()) snapshots_.replay(now);
   poll(now);
   snapshots_due_ = snapshots_.is_idle() ? kNever : snapshots_.flush(now);
   pager_.start_loads(now);
-  if (checkpoint_waits_) checkpoint();
-  if (now >= repeat_checkpoint_at_) store_checkpoint();
+  if (checkpoint_waits_ || now >= repeat_checkpoint_at_) checkpoint();
   if (context_.room.is_short() || checkpoint_lacks_room_) announce_lack_of_room(now);
 }
 
@@ -215,15 +268,19 @@ void Replica::announce_lack_of_room(Instant now) {
   // With many more dirty nodes nothing would be applied, and reads would wait.
   const bool is_full =
       context_.room.is_full() || (checkpoint_lacks_room_ && !has_room_for_background_changes());
-  if (std::exchange(announced_full_, is_full) == is_full && now < announce_lack_at_) return;
+  const bool is_for_deletes = context_.room.is_kept_for_deletes() || checkpoint_lacks_room_;
+  const std::pair state(is_for_deletes, is_full);
+  if (std::exchange(announced_, state) == state && now < announce_lack_at_) return;
   announce_lack_at_ = now + GroupRoom::kRepeatInterval;
   const PeerId self = context_.transport.self();
   room_.note_lack(self, raft_, now);
+  if (is_for_deletes) room_for_records_.note_lack(self, raft_, now);
   if (is_full) room_for_any_write_.note_lack(self, raft_, now);
   for (const PeerId voter : members()) {
     if (voter == self) continue;
     pb::ReplicaMessage& message = context_.message_to(voter, group_);
     message.set_lacks_room(true);
+    message.set_keeps_room_for_deletes(is_for_deletes);
     message.set_is_full(is_full);
   }
 }
@@ -310,6 +367,7 @@ void Replica::finish_installation() {
   spdlog::info("Group {} installed a snapshot of {} nodes, up to entry {}.", raw(group_),
                checkpoint.node_totals.node_count, raw(checkpoint.raft.last.index));
   snapshots_.installed();
+  note_filled();
   machine_.reset();
   pager_.reset(checkpoint.node_totals);
   raft_.install_snapshot(checkpoint.raft);
@@ -332,6 +390,7 @@ bool Replica::can_checkpoint() const {
 }
 
 void Replica::checkpoint() {
+  repeat_checkpoint_at_ = kNever;
   if (!std::exchange(checkpointing_, true)) checkpoint_began_ = context_.clock.now();
   checkpoint_waits_ = machine_->is_within_command();
   if (RT_REACHED_IF("replica: a checkpoint waited for the rest of an entry", checkpoint_waits_)) {
@@ -345,15 +404,15 @@ void Replica::checkpoint() {
                               .group = group_};
   changes.blob = checkpoint.blob(machine_->feature_level());
   changes.can_wait = context_.checkpoints_can_wait;
-  checkpoint_changes_ = std::move(changes);
   checkpoint_index_ = applied_;
-  store_checkpoint();
+  store_checkpoint(std::move(changes));
 }
 
-void Replica::store_checkpoint() {
-  repeat_checkpoint_at_ = kNever;
-  store_->checkpoint(checkpoint_changes_, [this](const auto& stored) {
+void Replica::store_checkpoint(store::Changes changes) {
+  store_->checkpoint(std::move(changes), [this](const auto& stored) {
     if (stored.status.code == store::Status::kNoRoom) {
+      // What is deleted meanwhile need not be written by the next attempt.
+      pager_.thaw();
       if (!std::exchange(checkpoint_lacks_room_, true)) {
         spdlog::warn("A checkpoint of group {} waits for room on the disk.", raw(group_));
       }
@@ -362,7 +421,6 @@ void Replica::store_checkpoint() {
     }
     if (!stored.ok()) return report(stored.status);
     checkpointing_ = checkpoint_lacks_room_ = false;
-    checkpoint_changes_ = {};
     pager_.checkpointed();
     note_checkpoint(checkpoint_index_, stored.value.node_bytes, /*named=*/true);
   });
@@ -372,6 +430,7 @@ void Replica::store_checkpoint() {
 void Replica::note_checkpoint(LogIndex checkpoint, uint64_t stored_bytes, bool named) {
   checkpointed_ = checkpoint;
   stored_bytes_ = stored_bytes;
+  if (refill_end_ && checkpoint >= *refill_end_) note_filled();
   log_.checkpointed(checkpoint);
   snapshots_.checkpointed(stored_bytes, pager_.node_count());
   // The age is random, so that groups which began together do not go on checkpointing together.
@@ -396,11 +455,12 @@ size_t Replica::compact(size_t allowance, Instant now) {
 
   LogIndex through =
       std::clamp(oldest_needed(now), oldest_within(tail + allowance), oldest_within(tail));
+  through = std::clamp(throttle_.oldest_needed().value_or(through), compacted, through);
   const size_t kept = kept_after(through);
   if (through > compacted) {
     raft_.compact(compacted + kMaxEntriesPerCompaction.clamp(raw(through) - raw(compacted)));
   }
-  return kept - std::min(kept, tail);
+  return std::min(allowance, kept - std::min(kept, tail));
 }
 
 // Returns the index after which some live member still lacks entries.
@@ -410,7 +470,7 @@ LogIndex Replica::oldest_needed(Instant now) const {
     // Any packet counts: on a slow link, this group's own answers may be seconds apart.
     const bool is_alive =
         context_.transport.silence_of(member.id) < context_.settings.snapshot.timeout;
-    if (is_alive && !snapshots_.is_sending_to(member.id)) oldest = std::min(oldest, member.match);
+    if (is_alive && !snapshots_.delivered_to(member.id)) oldest = std::min(oldest, member.match);
   }
   return oldest;
 }

@@ -46,6 +46,14 @@ Segments::Place Segments::place(uint64_t position, uint64_t bytes) {
   return place;
 }
 
+Segments::Extent Segments::find(uint64_t position, uint64_t bytes) const {
+  const auto next = std::ranges::upper_bound(live_, position, {}, &Segment::start);
+  if (next != live_.end()) bytes = std::min(bytes, next->start - position);
+  // The log began with a hole, whose file is gone.
+  if (next == live_.begin()) return {next_file_, 0, bytes};
+  return {std::prev(next)->file, position - std::prev(next)->start, bytes};
+}
+
 void Segments::retry() {
   if (std::exchange(lacks_room_, false)) prepare_spare();
 }
@@ -63,7 +71,11 @@ void Segments::release_before(uint64_t position) {
   }
   // A batch is durable by now, so the log itself says whatever these files showed to be lost.
   for (const FileId file : std::exchange(to_set_aside_, {})) files_.set_aside(file, reporter());
-  while (free_.size() > settings_.max_free_segments) {
+  trim_free(settings_.max_free_segments);
+}
+
+void Segments::trim_free(size_t most) {
+  while (free_.size() > most) {
     RT_REACHED("bound: free log segments");
     const auto smallest = std::ranges::min_element(free_, {}, &Segment::file_bytes);
     files_.remove(smallest->file, reporter());
