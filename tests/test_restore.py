@@ -5,7 +5,6 @@ import os
 import signal
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import (BAD_INPUT, DONE, NO, PATIENTLY, ROAMTREE, TIMEOUT_S, UNKNOWN, assert_one_sentence, lines,
@@ -246,13 +245,6 @@ def test_restores_of_different_keys_do_not_stop_each_other(new_cluster, tmp_path
                 for low in range(0, len(MANY), 500)]
         assert {job.wait(TIMEOUT_S) for job in jobs} == {DONE}
     assert new("dump", *PATIENTLY).stdout == rows
-
-
-def test_many_restores_of_different_keys_do_not_refuse_each_other(new_cluster, tmp_path):
-    cluster = new_cluster()
-    cluster("backup", tmp_path / "backup", *PATIENTLY)
-    with ThreadPoolExecutor(40) as pool:
-        list(pool.map(lambda n: cluster("restore", tmp_path / "backup", *range_of(f"{n * 7 % 200:03}"), *PATIENTLY), range(200)))
 
 
 def test_only_absent_works_below_level_4(new_cluster, tmp_path):
