@@ -66,3 +66,8 @@ Before that, and with waits of three gaps, followers on many machines stood 0.7 
 With a gap of 5 ms and 700,000 on four homes, pauses of 45 and 60 ms cost calls of 228 to 687 ms with those waits, and 87 to 483 with the longer ones, which begin no takeover so soon. Handing back cost up to 100 ms.
 
 The quick hand-back from a relay was taken out again. With it five stories failed, and in two a group was without a leader while a crowd waited.
+
+## Every follower learns from a needless takeover
+
+`Takeover.IsNotBegunAgainForPausesThatWereTooShortForIt` failed for 1 seed of 24. Only the follower that had found the leader stalled became lenient. The other forgot the leader as soon as it was replaced, and began the next needless takeover.
+Keeping the watch of a leader that had been probed did not help, since that follower had seen no steady beat, and had sent no probe. Now a leader that is replaced while silent counts as stalled at every follower.

@@ -179,6 +179,7 @@ def test_nor_does_one_that_wakes_soon_after_its_client_timed_out(cluster, new_ga
         time.sleep(0.05)
         late.socket.shutdown(socket.SHUT_WR)
     assert late.read().startswith("REFUSED")
+    assert paused.wire()("GET", key) is None
 
 
 @pytest.mark.parametrize("version", ["TLSv1_2", "TLSv1_3"])

@@ -64,6 +64,12 @@ void BeatWatch::note_packet(Instant at) {
   if (was_needless) lenient_until_ = at + kLenienceLife;
 }
 
+void BeatWatch::note_role(bool leads, Instant now) {
+  if (!std::exchange(leads_, leads) || leads || now - heard_at_ < patience_) return;
+  stage_ = Stage::kStalled;
+  deadline_ = kNever;
+}
+
 bool BeatWatch::may_be_forgotten(Instant now) const {
   return now > (stage_ == Stage::kStalled ? heard_at_ + kLenienceLife : lenient_until_);
 }
@@ -91,7 +97,9 @@ Instant Takeovers::turn(Instant now) {
     const BeatWatch::Verdict verdict =
         watch.review(transport_.last_heard_from(server), least_patience_with(server),
                      transport_.round_trip_to(server), now);
-    if (std::ranges::count(leaders, server) == 0) continue;
+    const bool leads = std::ranges::count(leaders, server) != 0;
+    watch.note_role(leads, now);
+    if (!leads) continue;
     wake = std::min(wake, watch.deadline());
     if (verdict == BeatWatch::Verdict::kNothing) continue;
     if (transport_.signal_of(server).congested || transport_.meter().signal().congested) continue;

@@ -35,6 +35,8 @@ class BeatWatch {
 
   // Call this in every turn. `heard_at` is when the server's last packet came.
   Verdict review(Instant heard_at, Duration least_patience, Duration round_trip, Instant now);
+  // If the server is replaced while it is silent, that is a takeover, whichever follower began it.
+  void note_role(bool leads, Instant now);
   Instant deadline() const { return deadline_; }
   // The silence that brings a probe.
   Duration patience() const { return patience_; }
@@ -47,6 +49,7 @@ class BeatWatch {
   void note_packet(Instant at);
 
   Stage stage_ = Stage::kListening;
+  bool leads_ = true;
   Instant heard_at_{};
   Instant deadline_ = kNever;
   Duration patience_{};
