@@ -6,9 +6,10 @@ bulk      `roamtree backup` and `roamtree load`
 survey    no record: a new client writes and reads 50 keys, and prints those that failed
 """
 
-import asyncio, glob, itertools, os, random, socket, struct, subprocess as sp, sys, threading, time, traceback
-import roamtree
+import asyncio, glob, itertools, os, random, subprocess as sp, sys, threading, time, traceback
+import backup_file, roamtree
 from record import *
+from redis_link import Redis, outcome_of
 
 KIND, NAME, EPOCH = sys.argv[1], sys.argv[2], int(sys.argv[3])
 serials = itertools.count()
@@ -165,48 +166,6 @@ def python():
             print("DIED: a child of", NAME, code, flush=True)
 
 
-class Redis:
-    class Error(str):
-        pass
-
-    def __init__(self, overlap):
-        self.socket = socket.create_connection(("127.0.0.1", 6379))
-        self.file = self.socket.makefile("rb")
-        self.send(["RT.OVERLAP", overlap])
-        self.reply()
-
-    def send(self, *commands):
-        self.socket.sendall(
-            "".join(
-                f"*{len(c)}\r\n" + "".join(f"${len(w)}\r\n{w}\r\n" for w in c) for c in commands
-            ).encode()
-        )
-
-    def reply(self):
-        text = self.file.readline().decode()
-        if not text.endswith("\r\n"):
-            raise ConnectionError
-        if text[0] == "*":
-            return [self.reply() for _ in range(int(text[1:]))]
-        if text[0] != "$":
-            return (Redis.Error if text[0] == "-" else str)(text[1:-2])
-        if int(text[1:]) < 0:
-            return None
-        if len(body := self.file.read(int(text[1:]) + 2)) < int(text[1:]) + 2:
-            raise ConnectionError
-        return body[:-2].decode()
-
-
-def outcome_of(reply):
-    return (
-        {"R": REFUSED, "U": UNKNOWN}.get(reply[0], BAD)
-        if isinstance(reply, Redis.Error)
-        else NO
-        if reply is None
-        else DONE
-    )
-
-
 def pipeline():
     """One connection at a time writes these keys, in order, and reads each back. Another reads them in the opposite order."""
     names = [
@@ -340,34 +299,6 @@ def pipeline():
     threading.Event().wait()
 
 
-def rows_in_backup(data):
-    """See docs/formats/backup.md and node.md."""
-
-    def varint():
-        nonlocal at
-        number = shift = 0
-        while True:
-            number, shift, at = number | (data[at] & 127) << shift, shift + 7, at + 1
-            if data[at - 1] < 128:
-                return number
-
-    at = 20
-    while length := struct.unpack_from("<I", data, at)[0]:
-        at, end, key = at + 4, at + 4 + length, b""
-        while at < end:
-            shared, (rest, expires), size = varint(), divmod(varint(), 2), varint()
-            if expires:
-                varint()
-            key, value, at = (
-                key[:shared] + data[at : at + rest],
-                data[at + rest : at + rest + size],
-                at + rest + size,
-            )
-            if b"~" not in key:
-                yield name_in(key.decode()), id_in(value.decode())
-        at += 8
-
-
 def bulk():
     def command(*words, **how):
         return sp.run(
@@ -377,24 +308,14 @@ def bulk():
             **how,
         )
 
-    def backups(path, *flags, is_scan=True):
+    def backups(path, *flags):
         good = None
         while True:
             sent, result, answered = now(), command("backup", path, *flags), now()
             data = open(path, "rb").read() if os.path.exists(path) else None
-            if result.returncode == 0 and not is_scan:
-                good = data
-            elif result.returncode == 0:
-                log(
-                    "scan",
-                    "k",
-                    sent,
-                    DONE,
-                    condition="l",
-                    flags="b",
-                    answered=answered,
-                    rows=rows_in_backup(good := data),
-                )
+            if result.returncode == 0:
+                kind = "mf" if backup_file.is_of_an_instant(good := data) else "b"
+                append(NAME + ".log", copy_of_all(backup_file.rows_in(data), kind, sent, answered))
             else:
                 claim(
                     "K2",
@@ -405,7 +326,7 @@ def bulk():
 
     if "--plain-scan" in command("backup", "--help").stdout:
         in_thread(lambda: backups(NAME + ".backup", "--plain-scan"))
-        in_thread(lambda: backups(NAME + ".instant.backup", is_scan=False))
+        in_thread(lambda: backups(NAME + ".instant.backup"))
     else:  # The program of an earlier release.
         in_thread(lambda: backups(NAME + ".backup"))
     while True:
@@ -452,9 +373,7 @@ def survey():
 
     async def all_keys():
         async with roamtree.AsyncClient(timeout=3) as client:
-            await asyncio.gather(
-                *(attempt(client, key_at(i) + "~") for i in range(500, KEYS, 2000))
-            )
+            await asyncio.gather(*(attempt(client, name) for name in SURVEYED))
             try:
                 [row async for row in client.scan("k", "l")] if NAME == "whole" else None
             except roamtree.Error as error:

@@ -2,6 +2,7 @@
 
 import argparse, fcntl, json, os, random, re, shutil, signal, struct, subprocess as sp, sys, threading, time
 from time import sleep
+from outages import Wait
 from record import *
 
 p = argparse.ArgumentParser(prog="run PREFIX NEW_FOLDER")
@@ -110,9 +111,11 @@ def wait(condition, seconds):
 
 class Host:
     DIALS = (
-        "wall_ns slow_ppm packet_us sync_us sync_errno bad_inode bad_offset no_time_daemon".split()
-    )  # As in shim.cc.
+        "wall_ns slow_ppm packet_us sync_us sync_errno bad_inode bad_offset no_time_daemon"
+        " always_synchronised skipped_ns"
+    ).split()  # As in shim.cc.
     count = 0
+    skipped_ns = 0
 
     def __init__(self, name, number):
         Host.count += 1
@@ -136,6 +139,10 @@ class Host:
 
     def set_clock(self, seconds):
         self.turn(wall_ns=seconds * 1e9)
+
+    def skip_clock(self, seconds: float) -> None:
+        self.skipped_ns += int(seconds * 1e9)
+        self.turn(skipped_ns=self.skipped_ns)
 
     def spawn(self, output, *command, role="read-write"):
         return sp.Popen(
@@ -182,7 +189,7 @@ class Server(Host):
         )
 
     def start(self, *extra):
-        note("@down", self.name, self.killed_at)
+        note("@down", self.address, self.killed_at)
         self.process = self.spawn(
             self.name + ".out",
             A.program or self.program,
@@ -374,8 +381,16 @@ def unserved(whole=False):
     )
 
 
-def expect_service(promises, label, seconds, admitted=False, whole=False):
-    """Leaves the cluster alone until it serves every key."""
+def may_wait(*members: Server) -> Wait:
+    """Call it before a fault after which the groups that have all these members may wait."""
+    homes = {name: group_of(name) for name in SURVEYED}
+    addresses = {server.address for server in members}
+    groups = [g["id"] for g in status()["groups"] if addresses <= {*g["members"], *g["leaving"]}]
+    return Wait(groups, homes, [])
+
+
+def expect_service(promises, label, seconds, admitted=None, whole=False):
+    """Leaves the cluster alone until it serves every key. `admitted` comes from may_wait."""
     began, failed = now(), []
 
     def serves():
@@ -388,7 +403,14 @@ def expect_service(promises, label, seconds, admitted=False, whole=False):
         if held
         else f"{len(failed)} of 50 keys not served ({(failed or ['says status'])[0][:300]})"
     )
-    return expect(promises, held, f"{label}: {what} after {(now() - began) / 1e6:.0f} s", admitted)
+    what = f"{label}: {what} after {(now() - began) / 1e6:.0f} s"
+    if held or not admitted or not admitted.groups:
+        return expect(promises, held, what)
+    admitted = admitted._replace(outages=status().get("outages", []))
+    append("waits.jsonl", json.dumps(admitted) + "\n")
+    if beyond := [text for text in failed if not admitted.excuses(text.split(" ")[0])]:
+        what = f"{label}: only groups {admitted.groups} may wait, but {len(beyond)} other keys did: {beyond[0][:400]}"
+    return expect(promises, held, what, not beyond)
 
 
 class Client:
@@ -422,7 +444,7 @@ class Client:
                 "gateway" if A.old else "adaptive",
                 "probe",
             ]
-        elif self.kind in ("shop", "watchers"):
+        elif self.kind in ("shop", "watchers", "quitter"):
             command = [sys.executable, f"{HERE}/{self.kind}.py", self.name, Run.epoch]
         else:
             command = [sys.executable, HERE + "/clients.py", self.kind, self.name, Run.epoch]
@@ -474,7 +496,7 @@ recorders = [
 probe = Client(sites[0], "probe")
 others = [Client(sites[1], "python"), Client(sites[2], "pipeline"), Client(sites[0], "bulk")]
 watchers = Client(sites[0], "watchers")
-others += [Client(sites[2], "shop"), watchers]
+others += [Client(sites[2], "shop"), Client(sites[1], "quitter"), watchers]
 
 
 def running(clients):

@@ -58,14 +58,14 @@ def lag_then_power(a, b, c):
     start(a)
 
 
-@tests("G7 G16")
+@tests("G7 G16 B12")
 def wipe(a, b, c):
     a.kill()
     a.wipe()
     start(a)
 
 
-@tests("G16")
+@tests("G16 B12")
 def roll_back(a, b, c):
     a.kill()
     a.roll_back()
@@ -409,12 +409,12 @@ def power_all(a, b, c):
     start(*servers)
 
 
-@tests("G16")
+@tests("G16 B12")
 def lag_then_wipe(a, b, c):
     amnesia(a, b, c, a.wipe)
 
 
-@tests("G16")
+@tests("G16 B12")
 def lag_then_roll_back(a, b, c):
     amnesia(a, b, c, a.roll_back)
 
@@ -552,7 +552,7 @@ def rot_stopped(a, b, c):
     start(a)
 
 
-@tests("G16")
+@tests("G16 B12")
 def lag_then_rot(a, b, c):
     amnesia(a, b, c, lambda: harm(a))
 
@@ -881,8 +881,8 @@ def dead_then(a, b, label, forget):
     start(a)
 
 
-def vouch(label, lost, restarted):
-    if not expect_service("I3", label, min(A.watch, 40), admitted=True):
+def vouch(promises, label, lost, restarted, admitted=None):
+    if not expect_service(promises, label, min(A.watch, 40), admitted):
         for s in restarted:
             s.kill()
             s.start("--trust-disk")
@@ -896,27 +896,29 @@ def second_within_5s(a, b, c):
     hold(0, 1.5)
     b.kill()
     start(b)
-    vouch("second_within_5s", a, [b])
+    vouch("I3 G93", "second_within_5s", a, [b])
 
 
 def blackout_loses_one(a, b, c):
+    admitted = may_wait(a)
     power_off(*servers)
     heal()
     links("add", [a], but())
     start(*but(a, among=servers))
-    vouch("blackout_loses_one", a, but(a, among=servers))
+    vouch("I3", "blackout_loses_one", a, but(a, among=servers), admitted)
 
 
 @tests("G20")
 def voter_lost(a, b, c):
     """a is demoted, b is lost for good, and a returns. Then an empty server takes b's address."""
+    admitted = may_wait(a, b)
     power_off(a)
     hold(5, 7)
     power_off(b)
     heal()
     links("add", [b], but())
     start(a)
-    expect_service("I3", "voter_lost", min(A.watch, 40), admitted=True)
+    expect_service("I3", "voter_lost", min(A.watch, 40), admitted)
     b.wipe()
     heal()
     start(b)
@@ -928,7 +930,7 @@ def hang_then_restart(a, b, c):
     hold(5, 8)
     b.kill()
     start(b)
-    expect_service("I3", "hang_then_restart", A.watch, admitted=True)
+    expect_service("I3", "hang_then_restart", A.watch)
     sh(f"fsfreeze -u {a.disk}")
 
 
@@ -1107,7 +1109,7 @@ def storm(*_, victim=None, seconds=40):
         hold(0.2, 1.5)
 
 
-@tests("G7 G16")
+@tests("G7 G16 B12")
 def hurricane(a, b, c):
     """A storm with power cuts, in which one server's disk is lost, rolled back or damaged again and again. Try --repair-after 1."""
     storm(victim=a)
@@ -1126,7 +1128,7 @@ def wrong_clock_in_a_storm(a, b, c):
     one_clock_wrong(a, error := rng.choice(JUMPS + [-3, 3]), meanwhile)
 
 
-@tests("G16 G18")
+@tests("G16 B12 G18")
 def demotions_in_a_storm(a, b, c):
     """Members go away for about as long as a demotion takes, in turn and overlapping, and one of them keeps losing its disk."""
 
@@ -1234,7 +1236,7 @@ def upgrade_rest(a, b, c):
         "O4",
         wait(
             lambda: all(
-                g["feature_level"] >= 6 for g in status().get("groups", [{"feature_level": 0}])
+                g["feature_level"] >= 7 for g in status().get("groups", [{"feature_level": 0}])
             ),
             60,
         ),
@@ -1373,6 +1375,7 @@ SETS = {
     "damage": """rot_running rot_stopped rot_stopped lag_then_rot lag_then_rot rot_log rot_identity borrow_log swap_stores unreadable_log
         unreadable_log unreadable_store save_disks""",
     "clocks": "wall_clock wall_clock wrong_at_boot wrong_at_boot client_clock all_clocks_jump all_clocks_jump reset_time two_wrong_at_boot power_all",
+    "lying_clocks": "clock_skips clock_skips clock_stops clock_stops false_synchrony false_synchrony",
     "twins": "twin_empty twin_clone twin_empty twin_clone twin_glimpsed",
     "demotions": "dead_then_restart dead_then_wipe dead_then_roll_back dead_then_pause",
     "limits": "second_within_5s blackout_loses_one voter_lost hang_then_restart",

@@ -2,13 +2,13 @@
 
 import collections, glob, traceback
 from pathlib import Path
-import faults, sizes, stalls, standby
+import clocks, faults, restores, sizes, stalls, standby
 from cluster import *
 
 counters, watching = collections.Counter(), True
 COUNTED = "relayed mirrored_reads mirrored_changes checks moves stale_routes shipped_on replicas_set_aside".split()
 COUNTED += ["witnessed_batches", "leader_stalls"]
-FAULTS = vars(faults) | vars(sizes) | vars(stalls) | vars(standby)
+FAULTS = vars(faults) | vars(sizes) | vars(stalls) | vars(standby) | vars(clocks) | vars(restores)
 
 
 def give_up(*_):
@@ -60,8 +60,8 @@ def watch_status():
         if listed := {
             g["id"]: sorted(g["members"] + g["leaving"]) for g in report.get("groups", [])
         }:
-            if members not in (None, listed):
-                note("@members", start=members_at)
+            if members != listed:
+                note("@members", start=members_at, members=listed)
             members, members_at = listed, began
         if "topology" in report:
             counters["changes of topology"] += topology not in (None, report["topology"])
@@ -69,6 +69,21 @@ def watch_status():
         for outage in report.get("outages", []):
             counters["outages reported: " + outage["cause"]] += 1
         sleep(0.4)
+
+
+def watch_snapshots() -> None:
+    """Dates them by looking, since a server's log goes by its own wall clock."""
+    logs, looked_at = {}, now()
+    while True:
+        began = now()
+        for s in list(everyone):
+            if s.process and s not in logs:
+                logs[s] = open(s.name + ".out", errors="replace")
+        for s, log in logs.items():
+            for group in re.findall(r"Group (\d+) installed a snapshot", log.read()):
+                note("@snapshot", f"{s.address} {group}", looked_at)
+        looked_at = began
+        sleep(0.2)
 
 
 def watch_tree():
@@ -292,7 +307,7 @@ def sum_up():
 threading.excepthook = give_up
 try:
     set_up()
-    for job in watch_processes, watch_status, watch_tree, reshape:
+    for job in watch_processes, watch_status, watch_snapshots, watch_tree, reshape:
         threading.Thread(target=job, daemon=True).start()
     kinds = [kind for word in A.faults.split(",") for kind in faults.SETS.get(word, word).split()]
     shuffles = any(word in faults.SETS and word != "upgrade" for word in A.faults.split(","))

@@ -4,6 +4,7 @@ import json, os, random, time, uuid, zlib
 
 DONE, NO, BAD, REFUSED, UNKNOWN, PENDING = range(6)
 KEYS, PERIOD = 100000, 12_000_000
+SURVEYED = [f"k{i:06}~" for i in range(500, KEYS, 2000)]
 
 
 def now():
@@ -91,13 +92,27 @@ def short_value(key: str, value: str) -> str:
     return value if "~" in key else id_in(value)
 
 
-def instant(dump: str, sent: int, answered: int) -> str:
-    """The line for what `roamtree dump` printed, if that is of one instant. Holds have no value there, since they may have ended."""
-    rows = [
-        (name_in(key), "?" if expiry else short_value(key, value))
-        for key, value, *expiry in (row.split("\t") for row in dump.splitlines())
-    ]
-    return line("scan", "k", sent, DONE, condition="l", flags="m", rows=rows, answered=answered)
+def copy_of_all(rows: list, flags: str, sent: int, answered: int, ended_by: int = 0) -> str:
+    """The line for a scan of all keys. In place of a value it has `ended_by`, if that is given."""
+    short = [(name_in(key), short_value(key, value)) for key, value, *_ in rows]
+    return line(
+        "scan",
+        "k",
+        sent,
+        DONE,
+        condition="l",
+        flags=flags,
+        value=ended_by or "-",
+        rows=short,
+        answered=answered,
+    )
+
+
+def instant(dump: str, sent: int, answered: int, ended_by: int = 0) -> str:
+    """The line for what `roamtree dump` printed, if that is of one instant. One that was restored may lack the holds that end by `ended_by`."""
+    return copy_of_all(
+        [row.split("\t") for row in dump.splitlines()], "m", sent, answered, ended_by
+    )
 
 
 def claim(promises, held, what, admitted=False):

@@ -217,11 +217,14 @@ void write(Call c, bool needs_id) {
   send(c);
 }
 
+// Some holds outlast the run, so that every backup and every restore of one must have them.
+int draw_ttl() { return percent(5) ? 3'600'000 : 20 + below(1200); }
+
 void change(int i) {
   Call c{.key = key_at(i)};
   const bool is_hold = i % 4 == 3;
   const auto seen = last_seen.find(c.key);
-  const int dice = below(100), ttl = is_hold ? 20 + below(1200) : 0;
+  const int dice = below(100), ttl = is_hold ? draw_ttl() : 0;
   if (dice < 40 && seen != last_seen.end()) {
     c.op = dice < 8 ? "erase" : "put", c.condition = seen->second, c.number = dice < 12 ? 0 : ttl;
   } else if (dice >= 93) {

@@ -23,6 +23,8 @@ struct Dials {
   long bad_inode, bad_offset;  // A block that cannot be read until it is written.
   long no_time_daemon;  // Without this, the kernel says synchronised whenever the wall clock is
                         // right.
+  long always_synchronised;  // It says so though the wall clock is wrong.
+  long skipped_ns;  // What CLOCK_BOOTTIME has gained, or lost while the machine was paused.
 };
 
 volatile Dials& dials() {
@@ -51,15 +53,20 @@ bool sync_fails() {
 
 extern "C" int clock_gettime(clockid_t clock, timespec* time) {
   REAL(clock_gettime);
-  if (real(clock, time) != 0) return -1;
+  long skipped_ns = 0;
+  do {  // A pause between the two readings would make the clock go back.
+    skipped_ns = dials().skipped_ns;
+    if (real(clock, time) != 0) return -1;
+  } while (skipped_ns != dials().skipped_ns);
   long ns = time->tv_sec * 1'000'000'000 + time->tv_nsec;
   if (clock == CLOCK_REALTIME) ns += dials().wall_ns;
-  if (clock == CLOCK_BOOTTIME) ns -= long(__int128(ns) * dials().slow_ppm / 1'000'000);
+  if (clock == CLOCK_BOOTTIME) ns += skipped_ns - long(__int128(ns) * dials().slow_ppm / 1'000'000);
   *time = {ns / 1'000'000'000, ns % 1'000'000'000};
   return 0;
 }
 
 extern "C" int adjtimex(timex* /*state*/) {
+  if (dials().always_synchronised != 0) return TIME_OK;
   return dials().wall_ns == 0 && dials().no_time_daemon == 0 ? TIME_OK : TIME_ERROR;
 }
 

@@ -74,7 +74,8 @@ def restore(promise: str, sent: int, answered: int, *words: str) -> str:
     result, dump = run("restore", *words, *STANDBY), run("dump", *STANDBY)
     what = f"restore {' '.join(words)}: {' '.join((result.stdout + result.stderr).split())[-200:]}"
     if expect(promise, result.returncode == dump.returncode == 0, what):
-        append(f"standby.{promise}.log", instant(dump.stdout, sent, answered))
+        # A restored hold ends at its `expires_at`, which may be a second off (G83).
+        append(f"standby.{promise}.log", instant(dump.stdout, sent, answered, now() + 1_000_000))
     return result.stdout
 
 

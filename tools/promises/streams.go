@@ -60,8 +60,17 @@ func (k *key) takesHolds() bool {
 	return err == nil && number%4 == 3
 }
 
+func (w *call) mayHaveEnded(by int64) bool {
+	early := int64(1)
+	if w.number > 0 && w.has("l") && events["@wrong time"] != nil {
+		early, _ = allowance(w)
+	}
+	return w.number > 0 && w.sent+(w.number-early)*ms <= by
+}
+
 // Returns a write that was acknowledged before `since`, and that a copy lacks if it has this value and was made by `until`.
-func (k *key) lacked(value string, since, until int64) *call {
+// It may lack a hold that can have ended by `endedBy`.
+func (k *key) lacked(value string, since, until, endedBy int64) *call {
 	held := writerOf[version{k.name, value}]
 	if next := replacerOf[version{k.name, value}]; next != nil && next.answered < since {
 		return next
@@ -71,7 +80,7 @@ func (k *key) lacked(value string, since, until int64) *call {
 		after = held.answered
 	}
 	for i := 0; value == absent && i < len(k.writes); i++ {
-		if w := k.writes[i]; (w.op == "erase" || w.number > 0) && (w.outcome == done || w.outcome == unknown) && w.sent <= until {
+		if w := k.writes[i]; (w.op == "erase" || w.mayHaveEnded(endedBy)) && (w.outcome == done || w.outcome == unknown) && w.sent <= until {
 			after = max(after, w.answered)
 		}
 	}
@@ -104,7 +113,8 @@ func checkInstant(c *call, keys []*key) {
 	rows, sums, latest := make(map[string]string, len(c.rows)), balances{}, &call{sent: c.sent}
 	for _, row := range c.rows {
 		name, value, _ := strings.Cut(row, "=")
-		if doctored("torn-backup", strings.HasSuffix(name, "/account") && value != "0") {
+		isBalance := strings.HasSuffix(name, "/account") && value != "0"
+		if doctored("torn-backup", isBalance && !c.has("f")) || doctored("torn-file", isBalance && c.has("f")) || doctored("file-row", value == "p" && c.has("f")) {
 			continue
 		}
 		rows[name] = value
@@ -113,19 +123,29 @@ func checkInstant(c *call, keys []*key) {
 			latest = w
 		}
 	}
+	if c.has("f") {
+		count["default backups read"]++
+	}
 	if count["instants"]++; len(sums) > 0 {
 		wrong(c.by.promises, "an instant has a part of an atomic", c.answered, c.who, c.sent, sums)
 	}
 	for _, k := range keys {
 		value, ok := rows[k.name]
-		if !ok && k.first > latest.sent || (!ok || value == untold) && k.takesHolds() {
+		if !ok && k.first > latest.sent {
 			continue
+		}
+		if w := writerOf[version{k.name, value}]; w != nil && w.number > 0 {
+			count["holds in instants judged"]++
+			isOwed := len(k.writes) == 1 && w.answered < c.sent && !w.mayHaveEnded(c.endedBy())
+			if doctored("hold-in-dump", isOwed && !c.has("f")) || doctored("hold-in-file", isOwed && c.has("f")) || doctored("hold-restored", isOwed && c.endedBy() > c.answered) {
+				ok = false
+			}
 		}
 		// A scan may lack this row, so only the check of an instant can tell.
 		if first := k.writes[0]; !ok || doctored("cut", len(k.writes) == 1 && first.sent > c.sent && first.answered < latest.sent) {
 			value = absent
 		}
-		if w := k.lacked(value, latest.sent, c.answered); w != nil {
+		if w := k.lacked(value, latest.sent, c.answered, c.endedBy()); w != nil {
 			wrong(c.by.promises, "an instant lacks an earlier write", latest.sent, c.who, c.sent, k.name, value, *w, *latest)
 		}
 	}
@@ -141,6 +161,7 @@ type watched struct {
 type watch struct {
 	who, low, high   string
 	began, inForceAt int64
+	tokenAt          int64 // When the last token arrived
 	rows             map[string]string
 	keys             map[string]watched
 	shown            map[*call]bool
@@ -241,7 +262,7 @@ func (v *watch) checkFirstRows(keys []*key) {
 		if doctored("rows", k.writes[0].id == "p") {
 			v.set(k.name, absent)
 		}
-		if w := k.lacked(v.value(k.name), v.began, v.inForceAt); w != nil {
+		if w := k.lacked(v.value(k.name), v.began, v.inForceAt, v.inForceAt); w != nil {
 			wrong("G67", "a watch's rows lacked a write", v.began, v.who, v.began, *w)
 		}
 	}
@@ -269,7 +290,9 @@ func (v *watch) checkLastRows(last *call) {
 	rows := map[string]bool{}
 	for _, row := range last.rows {
 		name, value, _ := strings.Cut(row, "=")
-		if rows[name] = true; name >= v.low && name < v.high && value != untold && value != v.value(name) {
+		w := writerOf[version{name, value}]
+		hasEnded := v.value(name) == absent && w != nil && w.mayHaveEnded(v.tokenAt)
+		if rows[name] = true; name >= v.low && name < v.high && !hasEnded && value != v.value(name) {
 			wrong("G67", "a watcher's copy differs at the end", last.sent, v.who, row, v.value(name))
 		}
 	}
@@ -279,18 +302,6 @@ func (v *watch) checkLastRows(last *call) {
 		}
 	}
 	count["watchers' copies compared"]++
-}
-
-// A token may end once every member of a group has stopped or been replaced, or the group is retired.
-func (v *watch) checkFallingBehind(at int64) {
-	count["watches that fell behind"]++
-	stopped, since := map[string]bool{}, at-15000*ms
-	for _, f := range during("@down", since, at) {
-		stopped[f.Who] = true
-	}
-	if len(stopped) < 3 && during("@members", since, at+5000*ms) == nil {
-		violation("G68", "a watcher fell behind for no stated reason", v.who, at, stopped)
-	}
 }
 
 // Returns a batch of changes, perhaps falsified, and what of it is put off until the next.
@@ -326,6 +337,15 @@ func doctorBatch(batch [][]string, isInstant bool) (now, later [][]string) {
 	return batch, nil
 }
 
+func isJustAfter(kind string, at int64) bool {
+	for _, f := range faults {
+		if f.Kind == kind && f.End < at && at < f.Healthy+1000*ms {
+			return true
+		}
+	}
+	return false
+}
+
 func checkWatcher(path string, keys []*key, byName map[string]*key, last *call) {
 	file, _ := os.Open(path)
 	defer file.Close()
@@ -344,7 +364,7 @@ func checkWatcher(path string, keys []*key, byName map[string]*key, last *call) 
 				rows: map[string]string{}, keys: map[string]watched{}, shown: map[*call]bool{}, sums: balances{}}
 		case "behind":
 			v.checkNoneSkipped(keys, false)
-			v.checkFallingBehind(at)
+			v.checkFallingBehind(keys, at)
 			v = nil
 		case "token", "instant":
 			changes := batch
@@ -354,12 +374,13 @@ func checkWatcher(path string, keys []*key, byName map[string]*key, last *call) 
 			for _, change := range changes {
 				v.change(change, at, byName)
 			}
-			if v.inForceAt == 0 {
+			if v.tokenAt = at; v.inForceAt == 0 {
 				v.inForceAt = at
 				v.checkFirstRows(keys)
 			}
-			if doctored("behind", strings.HasSuffix(v.who, "steady") && during("@minority", at-1, at) != nil) {
-				v.checkFallingBehind(at)
+			isSteady := strings.HasSuffix(v.who, "steady")
+			if doctored("behind", isSteady && during("@minority", at-1, at) != nil) || doctored("behind-restarts", isSteady && isJustAfter("kill_two", at)) {
+				v.checkFallingBehind(keys, at)
 			}
 			if words[0] == "instant" {
 				count["instants watched"]++
