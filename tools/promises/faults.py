@@ -155,15 +155,13 @@ def bridge(a, b, c, seconds=None):
 
 
 def expect_exit(a, why):
-    if (
-        wait(lambda: a.process.poll() is not None, 8) or why != "a full disk"
-    ):  # Its files may have had room enough.
-        last = open(a.name + ".out").readlines()[-1].strip()
-        expect(
-            "G36",
-            a.process.poll() == 5 and a.disk in last,
-            f"after {why}, {a} ended with {a.process.poll()}: {last}",
-        )
+    wait(lambda: a.process.poll() is not None, 8)
+    last = open(a.name + ".out").readlines()[-1].strip()
+    expect(
+        "G36",
+        a.process.poll() == 5 and a.disk in last,
+        f"after {why}, {a} ended with {a.process.poll()}: {last}",
+    )
 
 
 def disk_full(a, b, c, seconds=0):
@@ -174,7 +172,9 @@ def disk_full(a, b, c, seconds=0):
         shell=True,
         stderr=sp.DEVNULL,
     )
-    expect_exit(a, "a full disk")
+    has_ended = wait(lambda: a.process.poll() is not None, 8)
+    last = open(a.name + ".out").readlines()[-1].strip()
+    expect("G79", not has_ended, f"on a full disk, {a} has the exit code {a.process.poll()}: {last}")
     for _ in range(seconds // 5):  # As systemd would.
         if a.process.poll() is not None:
             a.start()

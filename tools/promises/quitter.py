@@ -46,7 +46,7 @@ class Seat:
     """A new key, whose first write is about to be sent and given up."""
 
     def __init__(self, way: str) -> None:
-        self.path, self.id = f"{NAME}.{way}.log", f"{NAME}-{next(serials)}"
+        self.path, self.id = f"{NAME}.{way}.log", f"{NAME}-{way}{next(serials)}"
         near = random.choice(
             [hot_spot(now() - EPOCH) + random.randrange(48), random.randrange(KEYS)]
         )
@@ -177,7 +177,11 @@ def for_ever(job: Callable[[], None]) -> None:
 
 
 threading.excepthook = die
-buyer = roamtree.Client()
-for each in time_out, cancel, close, interrupt_the_command, hang_up, hang_up:
+# In a process of their own, since a command that is being started holds its parent's sockets open.
+if os.fork() == 0:
+    jobs = [hang_up, hang_up]
+else:
+    buyer, jobs = roamtree.Client(), [time_out, cancel, close, interrupt_the_command]
+for each in jobs:
     threading.Thread(target=for_ever, args=[each], daemon=True).start()
 threading.Event().wait()

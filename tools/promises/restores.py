@@ -24,7 +24,10 @@ def pause_half_way(client: roamtree.Client, *flags: str) -> subprocess.Popen:
     for _ in range(10):
         client.delete_range("r", "s")
         process = subprocess.Popen(
-            [NEW, *RESTORE, *flags], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+            [NEW, *RESTORE, *flags],
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+            start_new_session=True,
         )
         while process.poll() is None and not client.count("r", "s"):
             process.send_signal(signal.SIGCONT)
@@ -38,11 +41,11 @@ def pause_half_way(client: roamtree.Client, *flags: str) -> subprocess.Popen:
     raise AssertionError("no restore could be paused half way")
 
 
-def sell(client: roamtree.Client, rows: dict[bytes, bytes]) -> None:
+def sell(client: roamtree.Client, rows: dict[bytes, bytes], share_deleted: float = 0.5) -> None:
     """Deletes and overwrites some of the rows that are there, and the same in `rows`."""
     present = [row.key for row in client.scan("r", "s")]
     for key in rng.sample(present, min(40, len(present))):
-        if rng.random() < 0.5:
+        if rng.random() < share_deleted:
             client.delete(key)
             rows.pop(key, None)
         else:
@@ -50,12 +53,20 @@ def sell(client: roamtree.Client, rows: dict[bytes, bytes]) -> None:
             rows[key] = b"sold"
 
 
+def rows_of(client: roamtree.Client) -> dict[bytes, bytes]:
+    return {row.key: row.value for row in client.scan("r", "s")}
+
+
 def compare(
     client: roamtree.Client, rows: dict[bytes, bytes], promises: str, what: str, is_right: bool
 ) -> None:
-    found = {row.key: row.value for row in client.scan("r", "s")}
-    wrong = sorted({key for key, _ in found.items() ^ rows.items()})
+    wrong = sorted({key for key, _ in rows_of(client).items() ^ rows.items()})
     expect(promises, is_right and not wrong, f"{what}, and {len(wrong)} rows are wrong {wrong[:3]}")
+
+
+def expect_refusal(client: roamtree.Client, label: str) -> None:
+    rows, code = rows_of(client), run(*RESTORE).returncode
+    compare(client, rows, "K3", f"a restore with no flag exited {code} {label}", code == BAD)
 
 
 def interrupt_and_repeat(
@@ -70,27 +81,24 @@ def interrupt_and_repeat(
             os.kill(process, signal.SIGKILL)
         sleep(0.5)
         start_spare()
-    sell(client, rows)
-    code = run(*RESTORE, *flags).returncode
+    # With no flag, a repeat accepts only the backup's own rows in its range.
+    sell(client, rows, share_deleted=0.5 if flags else 1)
+    if flags:
+        expect_refusal(client, "after sales")
     if "--replace" in flags:
         rows = dict(saved)
-    compare(
-        client,
-        rows,
-        "K12 K18" if flags else "K12 G63",
-        f"{label}; its repeat exited {code}",
-        code == DONE,
-    )
+    repeat = run(*RESTORE, *flags)
+    what = f"{label}; its repeat exited {repeat.returncode} ({repeat.stderr.strip()[-150:]})"
+    compare(client, rows, "K12 K18" if flags else "K12 G63", what, repeat.returncode == DONE)
     sell(client, rows)
-    first.send_signal(signal.SIGCONT)
-    wait(lambda: first.poll() is not None, 40)
     if way == "paused":
-        compare(
-            client, rows, "K12", f"{label}; it woke and exited {first.poll()}", first.poll() == BAD
-        )
+        first.send_signal(signal.SIGCONT)
+        wait(lambda: first.poll() is not None, 40)
+        what = f"{label}; it woke and exited {first.poll()}"
+        compare(client, rows, "K12", what, first.poll() == BAD)
     first.kill()
-    code = run(*RESTORE).returncode
-    compare(client, rows, "K3", f"a restore after a finished one exited {code}", code == BAD)
+    first.wait()
+    expect_refusal(client, "after a finished one")
 
 
 def restores_interrupted(*_: Server) -> None:
@@ -100,7 +108,7 @@ def restores_interrupted(*_: Server) -> None:
         client.load(saved.items())
         assert run("backup", *RESTORE[1:]).returncode == DONE
         for way in "killed", "paused", "killed with its cluster":
-            interrupt_and_repeat(client, saved, way)
-        interrupt_and_repeat(client, saved, "paused", "--replace")
+            for flags in [], ["--only-absent"], ["--replace"]:
+                interrupt_and_repeat(client, saved, way, *flags)
     run("down", "--dir", "disks/spare")
     sh("rm -r disks/spare spare.backup")

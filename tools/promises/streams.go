@@ -377,6 +377,7 @@ func checkWatcher(path string, keys []*key, byName map[string]*key, last *call) 
 			if v.tokenAt = at; v.inForceAt == 0 {
 				v.inForceAt = at
 				v.checkFirstRows(keys)
+				count["watches begun with the rows"]++
 			}
 			isSteady := strings.HasSuffix(v.who, "steady")
 			if doctored("behind", isSteady && during("@minority", at-1, at) != nil) || doctored("behind-restarts", isSteady && isJustAfter("kill_two", at)) {
