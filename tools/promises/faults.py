@@ -1242,6 +1242,10 @@ def upgrade_rest(a, b, c):
         ),
         "the feature level rose",
     )
+    # Writes are given up at this gateway, and 0.4.0 did not promise W12. The other two stay old.
+    sites[1].gateway.terminate()
+    sites[1].gateway.wait()
+    start_gateway(sites[1])
     start_clients()
 
 
