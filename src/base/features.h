@@ -104,11 +104,18 @@ inline constexpr FeatureLevel kAtomicWrites{4};
 inline constexpr FeatureLevel kStepsInPlace{5};
 inline constexpr FeatureLevel kSharedResolutions{5};
 
+// Its steps can be run again under their own pins, as of one instant, and its new holds begin
+// together though their groups' times differ (home/atomic/part_holds.h).
+inline constexpr FeatureLevel kOneInstantForHolds{7};
+
 // Count, and the operations that travel from home to home (walk/travel.h).
 inline constexpr FeatureLevel kTravel{4};
 
 // What the library adds to a claim has room beyond the limits that its caller must keep to.
 inline constexpr FeatureLevel kRoomForClaims{7};
+
+// Leaves that erasures have thinned are packed into fewer (home/repacker.h).
+inline constexpr FeatureLevel kRepacking{7};
 
 // Whoever ships a read may ask a follower to confirm its home (walk/witnesses.h).
 inline constexpr FeatureLevel kWitnesses{5};
@@ -131,6 +138,10 @@ inline constexpr FeatureLevel kMarks{6};
 
 // A mark says which history it is of, and leaves out the groups that have yet to be founded.
 inline constexpr FeatureLevel kMarkHistory{7};
+// Readers of changes name a move by a random ID, and not by its number.
+inline constexpr FeatureLevel kAdoptionIds{7};
+// Group 0 stops until a rescue if it has forgotten that groups came or went.
+inline constexpr FeatureLevel kForgottenGroups{7};
 
 // Replicas keep the changes of the ranges that somebody has asked for.
 inline constexpr FeatureLevel kStreams{6};
@@ -138,6 +149,9 @@ inline constexpr FeatureLevel kStreams{6};
 // A stream's cursors are keyed by a secret. It keeps more subscriptions apart, and the new ends of
 // relabelled holds apart from its changes (group/change_stream.h).
 inline constexpr FeatureLevel kKeyedStreams{7};
+
+// Watched keys leave a record in the stream of the group that adopts them.
+inline constexpr FeatureLevel kArrivalsInStreams{7};
 
 // A caller may have a range spread before its traffic comes (home/move/preparer.h).
 inline constexpr FeatureLevel kForecasts{6};
@@ -147,6 +161,9 @@ inline constexpr FeatureLevel kSavedFingerprints{6};
 
 // A rescue gives a frozen group rows from the servers' orphans (admin/orphan_refill.h).
 inline constexpr FeatureLevel kOrphanRefills{7};
+
+// The directory remembers the drained servers that it no longer lists.
+inline constexpr FeatureLevel kRememberedDrains{7};
 
 // A group may have five replicas.
 inline constexpr FeatureLevel kFiveReplicas{6};

@@ -91,7 +91,7 @@ std::vector<Obstacle> diagnose(const replica::Replica& replica, replica::LogInde
   for (const auto& [target, partner] : owned_branches.partners()) {
     // Once the target is known to have the slice, operations are sent after it.
     const bool forwards =
-        machine.home() != nullptr && machine.home()->mover().is_adopted_by(target);
+        machine.home() != nullptr && machine.home()->mover().adoption_by(target) != nullptr;
     if (partner.sealed && !forwards) obstacles.push_back({pb::Outage::MOVE_STUCK, partner.sealed});
   }
   return obstacles;
@@ -126,6 +126,12 @@ void advise(const Obstacle& obstacle, const replica::Replica& replica,
                    "Make room on those disks, or enlarge them. Only reads are still served.",
                    addresses_of(replica.full_voters(), transport));
       }
+      if (!replica.voters_with_room_only_for_deletes().empty()) {
+        return say("too little room is left on the disks of {1}",
+                   "Make room on those disks, enlarge them, or delete keys. Reads and deletes are "
+                   "still served, and so are writes that add nothing and have no request ID.",
+                   addresses_of(replica.voters_without_room(), transport));
+      }
       return say("too little room is left on the disks of {1}",
                  "Make room on those disks, enlarge them, or delete keys. Reads, deletes and "
                  "writes that add nothing are still served.",
@@ -136,6 +142,12 @@ void advise(const Obstacle& obstacle, const replica::Replica& replica,
                  "members; the move then ends by itself.",
                  raw(target_of_move(group, *obstacle.range)));
     case pb::Outage::TIME_AHEAD:
+      // Only a refused load gives this a range.
+      if (obstacle.range) {
+        return say(
+            "the group's time is ahead of the servers' clocks, so loaded holds would end early",
+            "Correct any clock that is wrong, and run `roamtree reset-time`.");
+      }
       return say(
           "the group's logged time is {1} s ahead of the servers' clocks, so a request ID "
           "that is dated now seems too old",

@@ -22,6 +22,7 @@
 #include "home/maintenance.h"
 #include "home/marks/mark_coordinator.h"
 #include "home/marks/mark_gate.h"
+#include "home/marks/standby_gate.h"
 #include "home/mirror_service.h"
 #include "home/move/load_spreader.h"
 #include "home/move/mover.h"
@@ -29,6 +30,7 @@
 #include "home/move/preparer.h"
 #include "home/move/receiver.h"
 #include "home/reader.h"
+#include "home/repacker.h"
 #include "home/stream_service.h"
 #include "home/timekeeper.h"
 #include "home/wait_queue.h"
@@ -82,8 +84,9 @@ class Home {
   // continuations that were waiting.
   std::vector<pb::Continuation> step_down();
 
-  // Relabels the group's time to its members' wall clocks, if they plainly differ from it.
-  void reset_time();
+  // Relabels the group's time to its members' wall clocks, if they plainly differ from it. Does
+  // nothing if any of them is far from the operator's.
+  void reset_time(const pb::ResetTimeRequest& request);
   // How far those are ahead of it, or behind if negative. Zero unless they plainly differ.
   int64_t wall_lead_ms() const { return leadership_.wall_lead_ms(least_relabelling_); }
   // About the time that a write would be judged by. The logged time of an idle group is earlier.
@@ -109,11 +112,14 @@ class Home {
   bool needs_confirmation(const pb::Continuation& continuation) const;
   // Returns false if the read, or the rest of it, must wait for a majority instead.
   bool answer_on_arrival(pb::Continuation& read, const Arrival& arrival);
+  void confirm(pb::Continuation& continuation);
   // Goes on with a continuation that has been confirmed, or needs no confirmation.
   void serve(pb::Continuation& continuation);
   // The same, once it is known on which side of any mark it belongs.
   void serve_cleared(pb::Continuation& continuation);
   Instant release_cleared();
+  Instant release_behind_ends();
+  Instant release_at_standby_gate();
   Instant serve_confirmed();
   void serve_timed(pb::Continuation& continuation);
   // Returns false if the continuation must wait.
@@ -134,6 +140,7 @@ class Home {
 
   Leadership leadership_;
   Expirer expirer_;
+  HoldEnds hold_ends_;
   MirrorService mirror_service_;
   ProvisionalAnswers provisional_;
   Reader reader_;
@@ -145,8 +152,12 @@ class Home {
   StreamService stream_service_;
   MarkGate mark_gate_;
   MarkCoordinator mark_coordinator_;
+  StandbyGate standby_gate_;
+  WaitQueue at_standby_gate_;
   // Writes that wait at the mark gate, in the order of their arrival.
   WaitQueue uncleared_;
+  // Reads that wait for a logged write whose hold may have ended, in the order of their arrival.
+  WaitQueue behind_ends_;
   // Continuations that wait for a majority, in the order of their arrival.
   WaitQueue unconfirmed_;
   // Continuations that are retried at every turn.
@@ -158,6 +169,7 @@ class Home {
   Writer writer_;
   AtomicWrites atomic_writes_;
   Maintenance maintenance_;
+  Repacker repacker_{leadership_};
   Timekeeper timekeeper_;
 };
 

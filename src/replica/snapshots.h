@@ -23,10 +23,15 @@ class Snapshots {
   // The store has a later checkpoint, whose nodes take `stored_bytes`.
   void checkpointed(uint64_t stored_bytes, uint64_t node_count);
 
+  uint64_t disk_bytes() const { return disk_bytes_; }
+  // Whether the last offer was declined for lack of room, and is still needed.
+  bool lacks_room() const { return is_useful(declined_index_); }
+
   bool is_idle() const { return senders_.empty() && !receiver_; }
   // Ends the transfers that have been silent for a while, rather than wait for them to go on.
   void drop_stalled(Instant now);
-  bool is_sending_to(PeerId peer) const;
+  // If the peer has accepted a snapshot: the entry up to which what it has received will bring it.
+  std::optional<LogIndex> delivered_to(PeerId peer) const;
   // How much of a snapshot the peer last said was on its disk. A former leader may be sending it.
   uint64_t chunks_stored_by(PeerId peer) const;
   // The index after which entries are needed by peers that are receiving a snapshot, or have just
@@ -66,6 +71,7 @@ class Snapshots {
   bool installing_ = false;
   // About how much of a disk a copy of the store would take.
   uint64_t disk_bytes_ = 0;
+  LogIndex declined_index_{};
   Instant warn_of_no_room_at_{};
 };
 

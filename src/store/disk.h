@@ -53,9 +53,13 @@ class LogFiles {
   virtual Status cut(FileId file, uint64_t size) = 0;
 
   // Creates or extends the file if it must. With `sync`, the bytes are durable when it is done.
-  // Only a write that would extend the file may return kNoRoom.
+  // Only a write that would extend the file may return kNoRoom. kDamaged means that these bytes are
+  // stored, but that earlier ones, of any file, have been lost.
   virtual void write(FileId file, uint64_t offset, std::string bytes, bool sync,
                      Done<Status> done) = 0;
+  // Reads durable bytes past any cache. Delays no write, and may overlap any other call.
+  virtual void read_back(FileId file, uint64_t offset, size_t size,
+                         Done<Result<std::string>> done) = 0;
   // Creates the file if it must, and durably extends it with zeros to `size`. Delays no write.
   // On a full disk it uses the room that is held, and may then discard what the file had in it and
   // make it larger than `size`. Returns its size, or kNoRoom.

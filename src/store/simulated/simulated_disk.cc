@@ -66,6 +66,19 @@ class SimulatedLogFiles final : public LogFiles {
     });
   }
 
+  void read_back(FileId file, uint64_t offset, size_t size,
+                 Done<Result<std::string>> done) override {
+    device_.run([=, this, done = std::move(done)]() mutable {
+      const auto found = files_.find(file);
+      Result<std::string> bytes = Status{Status::kDamaged, "The simulated file is too short."};
+      if (found != files_.end()) {
+        found->second.sync();
+        if (offset + size <= found->second.durable.size()) bytes = read(file, offset, size);
+      }
+      return report(std::move(done), std::move(bytes));
+    });
+  }
+
   void reserve(FileId file, uint64_t size, Done<Result<uint64_t>> done) override {
     device_.run([=, this, done = std::move(done)]() mutable {
       std::string& bytes = files_[file].durable;
@@ -73,7 +86,9 @@ class SimulatedLogFiles final : public LogFiles {
       Result<uint64_t> reserved = size;
       reserved.status = device_.commit_if_room(extend);
       uint64_t& held = device_.behaviour.held_log_bytes;
-      if (reserved.status.code == Status::kNoRoom && held >= size) {
+      if (reserved.status.code == Status::kNoRoom && held > 0) {
+        // As on a real disk, all the room that is said to be held can be used.
+        reserved.value = size = std::min(size, held);
         held -= size;
         extend();
         reserved.status = {};
