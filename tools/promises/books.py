@@ -133,10 +133,13 @@ def falsify(calls: list[Line], falsehood: str) -> None:
             sold = next(call for call in done if call["op"] == "claim")["steps"][1]["key"]
             rows.remove(next(row for row in rows if row[0] == sold))
         case "overtaken":  # Legal for any other client, so only the books can tell.
-            read = next(read for read in settling_reads(calls) if read["outcome"] == "no")
+            read = next(iter(settling_reads(calls)))
+            read["outcome"] = "no"
+            read.pop("found", None)
             next(c for c in calls if c.get("key") == read["key"])["outcome"] = "unknown"
-            rows.append([read["key"], "late"])
-            rows.sort()
+            if all(key != read["key"] for key, _ in rows):
+                rows.append([read["key"], "late"])
+                rows.sort()
 
 
 def judge(folder: Path, checker: str, falsehood: str | None) -> bool:

@@ -142,7 +142,7 @@ func checkInstant(c *call, keys []*key) {
 			}
 		}
 		// A scan may lack this row, so only the check of an instant can tell.
-		if first := k.writes[0]; !ok || doctored("cut", len(k.writes) == 1 && first.sent > c.sent && first.answered < latest.sent) {
+		if first := k.writes[0]; !ok || doctored("cut", len(k.writes) == 1 && first.number == 0 && first.sent > c.sent && first.answered < latest.sent) {
 			value = absent
 		}
 		if w := k.lacked(value, latest.sent, c.answered, c.endedBy()); w != nil {
