@@ -14,12 +14,11 @@ import socket
 import struct
 import subprocess
 import sys
-import threading
 import time
-import traceback
 from collections.abc import Callable
 
 import roamtree
+from jobs import repeat_for_ever
 from record import (
     DONE,
     KEYS,
@@ -165,23 +164,8 @@ def hang_up() -> None:
         seat.settle(lambda key, value: stayer.call("SET", key, value) == "OK", get)
 
 
-def die(*_: object) -> None:
-    print("DIED:", NAME, traceback.format_exc(), flush=True)
-    os._exit(1)
-
-
-def for_ever(job: Callable[[], None]) -> None:
-    while True:
-        job()
-        rest()
-
-
-threading.excepthook = die
 # In a process of their own, since a command that is being started holds its parent's sockets open.
 if os.fork() == 0:
-    jobs = [hang_up, hang_up]
-else:
-    buyer, jobs = roamtree.Client(), [time_out, cancel, close, interrupt_the_command]
-for each in jobs:
-    threading.Thread(target=for_ever, args=[each], daemon=True).start()
-threading.Event().wait()
+    repeat_for_ever(NAME, [hang_up, hang_up], rest)
+buyer = roamtree.Client()
+repeat_for_ever(NAME, [time_out, cancel, close, interrupt_the_command], rest)

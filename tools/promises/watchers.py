@@ -16,12 +16,10 @@ import os
 import random
 import subprocess
 import sys
-import threading
 import time
-import traceback
-from collections.abc import Callable
 
 import roamtree
+from jobs import repeat_for_ever
 from record import NO, REFUSED, append, claim, instant, key_at, name_in, now, short_value
 
 NAME, PROGRAM = sys.argv[1], os.environ["PROGRAM"]
@@ -119,16 +117,4 @@ def dump_an_instant() -> None:
     time.sleep(random.uniform(0.5, 4))
 
 
-def die(*_: object) -> None:
-    print("DIED:", NAME, traceback.format_exc(), flush=True)
-    os._exit(1)
-
-
-def for_ever(job: Callable[[], None]) -> None:
-    while True:
-        job()
-
-
-threading.excepthook = die
-for each in steady, resumed, whole_instants, dump_an_instant:
-    threading.Thread(target=for_ever, args=[each]).start()
+repeat_for_ever(NAME, [steady, resumed, whole_instants, dump_an_instant])
