@@ -19,12 +19,21 @@ constexpr Duration kSafeRest = 500ms;
 // See docs/watching.md.
 constexpr Duration kTokenLife = 60s;
 
+const Bound& bound_on(std::string_view what) {
+  const auto found = std::ranges::find_if(
+      Bound::all(), [&](const Bound* bound) { return bound->name().ends_with(what); });
+  RT_CHECK(found != Bound::all().end());
+  return **found;
+}
+
 Duration least_life_of_subscriptions() {
-  const auto review = std::ranges::find_if(Bound::all(), [](const Bound* bound) {
-    return bound->name().ends_with("between reviews of subscriptions");
-  });
-  RT_CHECK(review != Bound::all().end());
-  return std::chrono::milliseconds((*review)->value());
+  return std::chrono::milliseconds(bound_on("between reviews of subscriptions").value());
+}
+
+// Its changes are then replaced by a gap, which takes no room.
+bool may_one_entry_overflow_a_stream() {
+  const Bound& kept = bound_on("changes that a replica keeps");
+  return kept.value() < kept.usual();
 }
 
 bool subscriptions_outlast_rests() { return least_life_of_subscriptions() > 2 * kLongestRest; }
@@ -92,7 +101,7 @@ void Watchers::call(Watcher& watcher) {
 void Watchers::judge_falling_behind(Watcher& watcher) {
   const Duration age = cluster_.now() - watcher.token_dates_from;
   if (may_lose_tokens_ || age >= kTokenLife || least_life_of_subscriptions() < kTokenLife ||
-      !watcher.kept_changes.are_all_there(cluster_)) {
+      may_one_entry_overflow_a_stream() || !watcher.kept_changes.are_all_there(cluster_)) {
     return;
   }
   lost_token_ =
