@@ -29,6 +29,16 @@ And a running pipeline whose client gave up within 0.1 s of a cut overwrote up t
 
 A pipelined write to a key that another has just used can wait for a delayed acknowledgement, 40 ms on Linux. A write that is sent by itself does not.
 
+On an idle virtual AMD EPYC of 32 cores, with three servers, e31b0a27 and 53ba9bbb ran in turn. That was before [D19](D19-a-pipeline-falls-behind-a-reader.md).
+
+| `redis-benchmark -t set -c 50 -n 20000`, in thousands a second | Before D14's fix | After |
+|---|---|---|
+| One at a time, on a million keys | 15.8, 19.5, 23.8 | 17.6, 18.6, 22.7 |
+| One at a time, on one key | 22.4, 20.2, 23.6 | 20.3, 18.4, 20.9 |
+| Pipelines of 16, on a million keys | 20.3, 21.9, 24.5 | 20.6, 20.8, 22.8 |
+| Pipelines of 16, on one key | 18.7, 23.3, 26.1 | 9.6, 9.9, 9.9 |
+| Pipelines of 2, on 100 keys | 16.1, 24.6, 24.8 | 9.1, 9.5, 9.5 |
+
 ## What remains
 
 If the packet with the close is lost again while no reply is due, the input is that of a client which still waits ([D3](D3-a-paused-gateway-undoes-a-sale.md)).

@@ -397,9 +397,43 @@ The first letter of an ID names the part. [The README](../README.md#known-issues
 | [D5](D5-a-php-pipeline-after-a-restart.md) | `Roamtree\Redis` misread its first pipeline after a gateway's restart |
 | [D6](D6-php-after-a-long-pipeline.md) | After a very long pipeline, PHP was told "OK" for a taken seat |
 | [D7](D7-half-a-reply-after-a-busy-client.md) | Node-redis got bytes of other replies after its program had been busy |
+| [D8](D8-phpredis-and-long-cursors.md) | Phpredis was said to lose keys of a scan with long cursors |
 | [D9](D9-a-long-pipeline-goes-on.md) | A long pipeline went on after a refusal |
 | [D10](D10-a-del-is-run-in-part.md) | A `DEL` beyond the gateway's prefixes was run in part |
+| [D12](D12-libraries-that-hide-a-refusal.md) | Two libraries hid the gateway's refusals |
 | [D13](D13-a-gateway-serves-the-files-cluster.md) | A gateway served its file's cluster, and not its flag's |
+| [D14](D14-a-pipeline-in-a-cut-undoes-a-sale.md) | A pipeline that was given up in a network cut undid a sale |
+| [D15](D15-php-after-a-refused-select.md) | After a refused `SELECT`, PHP took errors for empty answers |
+| [D16](D16-a-large-command-frees-later-ones.md) | After a large command, writes for database 1 reached the real keys |
+| [D17](D17-a-reset-cuts-a-reply.md) | Node-redis 4 got a wrong value if it caught up slowly |
+| [D18](D18-a-refused-mget-moves-a-client.md) | A refused `MGET` moved a client of another database to database 0 |
+| [D19](D19-a-pipeline-falls-behind-a-reader.md) | A pipeline fell ever further behind beside a reader |
+| [D20](D20-a-slow-load-is-refused.md) | A pipeline that took over a second to send was refused |
+| [D21](D21-unread-replies-pass-for-evidence.md) | A given-up pipeline with unread replies undid sales after a cut |
+| [D22](D22-a-pipeline-behind-a-proxy.md) | Behind a proxy, a given-up pipeline undoes sales |
+| [D23](D23-a-throttled-gateway-undoes-a-sale.md) | A gateway that lost its CPU took a burst for ended |
+| [D24](D24-a-short-pause-over-tls.md) | Over TLS, a briefly paused gateway undid a sale |
+| [E1](E1-retry-records-used-up-the-reserve.md) | Losing inserts used up the reserve of every disk, and deletes stopped |
+| [E2](E2-a-full-server-stayed-full.md) | A server that had filled up stayed full after every row was deleted |
+| [E3](E3-an-old-store-had-the-room.md) | A replica was never replaced, since its old store had the room |
+| [E4](E4-a-short-write-was-a-failed-disk.md) | A disk that was briefly full stopped the server |
+| [E5](E5-assertions-on-system-calls.md) | A failed XFS aborted the server |
+| [E6](E6-silence-across-terms.md) | A change of leader put off the demotion of a dead member |
+| [E7](E7-a-drain-beside-a-dead-server.md) | A drain beside a dead server stopped its repair |
+| [E8](E8-a-voter-that-stores-nothing.md) | Voters whose disks hung kept their votes |
+| [E9](E9-going-to-three-kept-the-dead.md) | Going to three replicas kept the dead, and deleted the living |
+| [E10](E10-probation-stopped-growth.md) | `replicas 5` stood still after a disk had hung and recovered |
+| [E11](E11-members-never-caught-up.md) | Lagging members never caught up under load |
+| [E12](E12-a-deaf-relay.md) | A relay that lost large packets kept its clients |
+| [E13](E13-a-reboot-closed-the-way-back.md) | One long reboot closed the way back from an upgrade |
+| [E14](E14-a-drain-beside-a-follower.md) | `drain` gave up beside a follower |
+| [E15](E15-members.md) | The waits of members that are left |
+| [E16](E16-a-certificate-only-for-servers.md) | A certificate that was only for servers was blamed on its authority |
+| [E17](E17-thinned-leaves-kept-their-room.md) | Deleting two rows of every five gave no room back |
+| [E18](E18-drained-while-stopped.md) | A server that was drained while stopped took replicas again |
+| [E19](E19-draining-a-dead-server.md) | Draining a dead server removed it, and said bad input |
+| [E20](E20-an-overruled-change-of-replicas.md) | An overruled `replicas` waited for nothing |
+| [E21](E21-probation-before-zones.md) | `replicas 3` left two replicas in one zone |
 | [F1](F1-a-sound-replica.md) | Rows were lost though `healthy`, `safe_to_stop` and `verify` passed after each disk |
 | [F2](F2-the-last-copy-was-deleted.md) | A server deleted the last copy of a group |
 | [F3](F3-a-salvage-replays-before-it-mends.md) | A salvage replays before it mends |
@@ -408,17 +442,30 @@ The first letter of an ID names the part. [The README](../README.md#known-issues
 | [F6](F6-a-rescue-ignores-orphans.md) | A rescue gives up rows that lie in its servers' orphans |
 | [F7](F7-backup-orphans-leaves-out-rows.md) | `backup-orphans` leaves out rows |
 | [F8](F8-a-rescue-does-not-name-its-losses.md) | A rescue does not name what it loses |
+| [F9](F9-a-rescue-without-evidence.md) | A rescue ran a retry twice, or kept the older rows |
+| [F10](F10-disks-of-different-ages-and-unnamed-stores.md) | A missed move after a start from old disks, and another cluster's store of level 0 |
 | [F11](F11-a-failed-read-is-no-damage.md) | Two seconds of read errors stopped every group until a rescue |
 | [F12](F12-safe-to-stop-and-ready-without-evidence.md) | Groups stopped, though the server was safe to stop, or the one before it was ready |
 | [F13](F13-the-scrub-was-late-or-stopped.md) | The scrub was late on a slow disk, and stopped at a store that it could not open |
+| [F14](F14-an-old-group-0-and-a-lost-identity.md) | An old group 0 used numbers again, and a damaged identity hid the last server's data |
 | [F15](F15-a-backup-of-orphans-claims-every-key.md) | A backup of orphans claims every key |
 | [F16](F16-writes-into-a-deleted-log.md) | Writes were confirmed into log files that had been deleted |
 | [F17](F17-a-repeated-rescue-gives-no-warning.md) | An interrupted rescue and its repeat give no warning |
 | [F18](F18-old-stores-cost-the-log.md) | A start with old node stores threw away the log |
+| [F19](F19-orphans-in-a-shift.md) | An orphan's holds ended early if they were being shifted |
+| [F20](F20-a-refilled-replica-was-sound-unread.md) | A refilled replica was sound before it had read its store |
+| [F21](F21-verify-did-not-read-the-log.md) | `verify` did not read the log |
+| [F22](F22-a-log-was-lost-while-it-was-put-back.md) | Servers exited, and lost the log that they were putting back |
+| [F23](F23-writes-went-into-an-emptied-log.md) | Writes were confirmed into a log that had been emptied or renamed |
+| [F24](F24-the-scrub-closed-deleted-stores.md) | The scrub threw away deleted stores that were still open |
 | [J1](J1-a-lost-address-draws-in-a-new-cluster.md) | A new cluster on a lost machine's address merged into the old one |
 | [J2](J2-an-address-is-no-identity.md) | Whichever cluster answered first was taken |
 | [J3](J3-silence-was-taken-for-no-cluster.md) | `status` advised `init` in an outage, and that founded a second cluster |
+| [J4](J4-a-server-exits-for-its-join-addresses.md) | A sound server exited because its `--join` addresses had passed to another cluster |
 | [J5](J5-empty-disks-founded-the-tree-again.md) | Empty disks founded the tree again, after a crash in `init` |
+| [J6](J6-init-on-an-emptied-server.md) | `init` on an emptied server founded a second cluster |
+| [J7](J7-empty-disks-founded-later-groups-again.md) | Empty disks founded later groups again, and overwrote the right ones |
+| [J8](J8-a-cluster-of-level-6-was-founded-again.md) | A cluster that was made at feature level 6 was founded again by empty disks |
 | [R1](R1-a-feeder-undid-a-takeover.md) | A feeder erased the sales made after a takeover |
 | [R2](R2-a-standby-took-a-sale.md) | A standby confirmed a sale, and lost it |
 | [R3](R3-a-feeder-ignored-its-range.md) | A feeder ignored its wider range |
@@ -446,14 +493,30 @@ The first letter of an ID names the part. [The README](../README.md#known-issues
 | [R25](R25-a-backup-through-a-link.md) | A first backup through a link replaced the link |
 | [R26](R26-a-discarded-sale-was-confirmed.md) | A retry was told done for a sale that going back had discarded |
 | [R27](R27-a-retry-on-a-rescued-standby.md) | A retry ran twice on a standby that was rescued |
+| [R28](R28-a-load-was-not-noted.md) | A load was stored and not noted |
+| [R29](R29-two-restores-left-a-part.md) | Two restores at once left a part that nobody could finish |
+| [R30](R30-a-repeat-after-a-part.md) | A repeat brought deleted keys back, after a part had been restored first |
+| [R31](R31-a-superseded-restore-went-on.md) | A restore that had lost some keys went on with the others |
+| [R32](R32-a-replace-beside-a-standby.md) | A retry confirmed a sale that a replacement beside a standby undid |
+| [R33](R33-a-refill-ended-a-replacement.md) | `--only-absent` ended half of a `--replace` |
+| [R34](R34-commands-of-the-last-release.md) | A follower or a restore of 0.7.0 keeps its faults after an upgrade |
+| [R35](R35-restores-of-different-events.md) | Restores of different events refused each other |
 | [T1](T1-an-ended-hold-is-confirmed.md) | A hold that had ended was made permanent while others moved in |
 | [T2](T2-one-clock-that-skips-ends-holds.md) | One monotonic clock that skipped ahead ended holds early |
 | [T3](T3-a-slow-wall-clock-lengthens-holds.md) | One slow wall clock lengthened holds at every move |
+| [T4](T4-holds-end-late-as-five-become-three.md) | Holds ended late if a server died as five replicas became three |
 | [T5](T5-moving-holds-end-late-after-an-outage.md) | Moving holds ended late after an outage that clocks vouched for |
 | [T6](T6-a-wrong-ttl-from-another-group.md) | An `atomic` told a wrong `ttl` for another group's hold |
+| [T7](T7-holds-in-an-upgrade-and-after-a-load.md) | Holds that end early in an upgrade from 0.4.0, or late after a load |
+| [T8](T8-reset-time-follows-unchecked-clocks.md) | `reset-time` followed clocks that it had not checked |
+| [T9](T9-a-pinned-hold-stops-reads.md) | A pinned hold that ended stopped reads of other keys |
 | [T10](T10-an-atomic-confirms-an-ended-hold.md) | An `atomic` confirmed a hold that had ended while it waited |
 | [T11](T11-moving-holds-are-sold-in-a-relabelling.md) | Held seats were sold again if they moved as the time was relabelled |
 | [T12](T12-two-wrong-clocks-of-five-end-holds.md) | Two wrong clocks of five ended holds early |
+| [T13](T13-holds-that-end-in-turn-starve-an-atomic.md) | Holds that ended in turn starved an `atomic` |
+| [T14](T14-a-skip-lengthens-a-new-hold.md) | A skip of the home's clock lengthened a new hold |
+| [T15](T15-two-clocks-of-five-beside-two-dead.md) | Two wrong clocks of five ended holds early while two servers were dead |
+| [T21](T21-a-second-move-ended-a-hold-early.md) | A hold that moved twice ended early |
 | [U1](U1-every-way-of-giving-up.md) | A write whose caller had stopped waiting undid a later sale |
 | [U2](U2-a-repeat-revives-a-cancelled-attempt.md) | A repeat revived a cancelled claim or take |
 | [U3](U3-a-move-forgets-a-cancellation.md) | A move forgot that a claim or a take was cancelled |
@@ -466,7 +529,9 @@ The first letter of an ID names the part. [The README](../README.md#known-issues
 | [U10](U10-python-rounds-a-time-up.md) | Python's repeat of the command's write was called another write |
 | [U11](U11-asyncio-without-descriptors.md) | Without descriptors, asyncio raised `OSError` |
 | [U13](U13-a-cloned-write-gets-two-answers.md) | A write in flight when its machine is cloned can be told both no and done |
+| [U14](U14-doubtful-rows-in-silence.md) | `load` stored doubtful rows with no warning |
 | [U15](U15-a-forbidden-cancellation.md) | A forbidden write in an outage blocked its client's own keys |
+| [U16](U16-a-ping-after-every-server-died.md) | `ping` succeeded long after every server had died |
 | [V1](V1-a-slow-watcher-sees-nothing.md) | A watcher that calls every 6 s was never shown a change |
 | [V2](V2-half-an-atomic-as-an-instant.md) | Half of an `atomic` was called an instant |
 | [V3](V3-first-rows-are-no-scan.md) | First rows were not read as a scan is |
@@ -477,18 +542,28 @@ The first letter of an ID names the part. [The README](../README.md#known-issues
 | [V8](V8-fresh-tokens-end.md) | A move of holds, or writes that nobody watched, ended fresh tokens |
 | [V9](V9-the-longest-timeout-overflows.md) | The longest timeout overflowed |
 | [V10](V10-a-watcher-never-sees-the-last-writes.md) | A watcher with a short timeout was refused for ever |
+| [V12](V12-machines-that-go-back-with-their-memory.md) | A follower missed that machines had gone back with their memory |
+| [V13](V13-an-uneven-beginning.md) | A watch that began within an `atomic` called the rest an instant |
+| [V14](V14-old-disks-undo-a-move.md) | A watch skipped every write after old disks undid a move |
+| [V15](V15-a-stale-first-batch.md) | A watch's first batch missed a confirmed write |
+| [V16](V16-a-polled-watch-never-begins.md) | In C, a polled watch of whole instants never began |
+| [V17](V17-old-changes-end-a-fresh-token.md) | Quiet groups' old changes ended a fresh token |
+| [V18](V18-tokens-on-small-servers.md) | A token ended early on servers with little memory |
 | [Y1](Y1-the-readmes-limit.md) | The README's first program locked out a buyer who held nothing |
 | [Y2](Y2-the-tutorials-limit.md) | The tutorial's box office sold past its limit, and one seat under two spellings |
 | [Y3](Y3-no-page-when-all-is-down.md) | No alert paged when every server was down, and none fired for a dead standby |
 | [Y4](Y4-units-stay-stopped.md) | A server that booted with a wrong clock, and a gateway whose address came late, stayed stopped |
 | [Y5](Y5-files-that-were-never-synced.md) | A power cut undid the files of `certs` and `up` |
 | [Y6](Y6-certs-at-once.md) | `certs` commands that ran at once made credentials of different authorities |
+| [Y7](Y7-up-remembers-a-refused-flag.md) | A flag that `up` had refused stopped every later start |
 | [Z1](Z1-a-token-tells-of-others-values.md) | An edited token confirmed guesses at other teams' values |
 | [Z2](Z2-a-prefix-in-brackets.md) | `certs --write '[a,b]'` granted the prefixes `a` and `b` |
 | [Z3](Z3-a-forged-fingerprint.md) | A forged fingerprint got another's recorded result |
 | [Z4](Z4-boundaries-are-others-keys.md) | A holder of prefixes saw boundaries that are others' keys |
+| [Z5](Z5-a-read-only-prepare.md) | A read-only `prepare` was called an outage |
 | [Z7](Z7-a-server-ignores-its-credentials.md) | `roamtree --credentials DIR serve` served without TLS |
 | [Z8](Z8-the-log-of-refusals-names-nobody.md) | Some refusals were logged with no role or name |
+| [Z9](Z9-up-ignores-credentials.md) | `roamtree --credentials DIR up` served without TLS |
 
 ## Words
 

@@ -1,4 +1,4 @@
-# A hold that moved twice ended early
+# T21: a hold that moved twice ended early
 
 **Decision.** If synchronised wall clocks settle how far a moved hold is shifted, the shift also covers the lead of the target's last stamp over its votes.
 It is still never more than the measured shift. The hold may last longer by that lead, which is zero unless members were paused.
