@@ -22,6 +22,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [marks](marks.md) | One instant of the whole index, with no clock and no pause |
 | [stream-of-changes](stream-of-changes.md) | Readers poll a stream that every replica derives |
 | [backups-of-one-instant](backups-of-one-instant.md) | A backup is sorted patches; the folder, and the standby |
+| [restore-jobs](restore-jobs.md) | Every restore is a recorded, fenced job |
 | [gateway](gateway.md) | The Redis protocol: order in a pipeline, "unknown", and cursors |
 | [scan-cursors](scan-cursors.md) | Why a cursor is a random number that one gateway remembers |
 | [expiry](expiry.md) | Holds that end: who erases them, by which clock, and how fast |
@@ -564,6 +565,8 @@ The first letter of an ID names the part. [The README](../README.md#known-issues
 | [Z7](Z7-a-server-ignores-its-credentials.md) | `roamtree --credentials DIR serve` served without TLS |
 | [Z8](Z8-the-log-of-refusals-names-nobody.md) | Some refusals were logged with no role or name |
 | [Z9](Z9-up-ignores-credentials.md) | `roamtree --credentials DIR up` served without TLS |
+| [split-votes](split-votes.md) | Two voters granted each other's pre-vote, and split the vote |
+| [hops-spent-on-the-way-to-the-top](hops-spent-on-the-way-to-the-top.md) | A call that ran out of hops at the top branch's home corrected nobody |
 
 ## Words
 
