@@ -92,18 +92,15 @@ class Simulation {
     // A wrong answer is the graver finding, and often the cause of the rest.
     if (!failure.empty() && !checked_) {
       for (Call& call : cluster_.history().calls) call.final = false;
-      const std::string wrong = cluster_.check_history();
+      const std::string wrong = check_history();
       failure = (wrong.empty() ? look_behind_a_stop(failure) : wrong) + failure;
     }
+    save_history();
     // A watcher sees what a broken promise of any other kind leaves, so that is named first.
     if (const std::string wrong = watchers_.check(); !wrong.empty()) {
-      failure = cluster_.check_history().empty() && !failure.starts_with("backup:")
+      failure = check_history().empty() && !failure.starts_with("backup:")
                     ? wrong + failure
                     : failure + wrong;
-    }
-    if (!options_.history_file.empty()) {
-      std::ofstream file(options_.history_file);
-      check::write_history(cluster_.history(), file);
     }
     return report(std::move(failure));
   }
@@ -140,6 +137,18 @@ class Simulation {
     return usual;
   }
 
+  void save_history() {
+    if (options_.history_file.empty()) return;
+    std::ofstream file(options_.history_file);
+    check::write_history(cluster_.history(), file);
+  }
+
+  // The history is saved first, since the run may be killed in a check that takes too long.
+  std::string check_history() {
+    save_history();
+    return cluster_.check_history();
+  }
+
   // A group that may lack commits refuses every read, which would hide that it has really lost
   // some. The run has failed already, so this only lets the checker say more. What it says is
   // marked, since the rescue was allowed to lose writes and no client was given that answer before.
@@ -154,7 +163,7 @@ class Simulation {
     fmt::print(stderr, "The run has failed, and its stopped groups are now rescued: {}\n", failure);
     if (!rescue({}).empty()) return "";
     read_what_is_served();
-    const std::string wrong = cluster_.check_history();
+    const std::string wrong = check_history();
     return wrong.empty() ? "" : "behind a stop, " + wrong;
   }
 
@@ -353,7 +362,7 @@ class Simulation {
 
   std::string check_promises() {
     checked_ = true;
-    const std::string wrong = cluster_.check_history();
+    const std::string wrong = check_history();
     return wrong.empty() ? backup_.check() : wrong;
   }
 
@@ -412,7 +421,7 @@ class Simulation {
       if (holds.should_have_ended(view)) return fmt::format("Key {} outlived its time.", row.key);
       if (!holds.explains_expiry_of(view)) return misdated(row);
     }
-    return failure.empty() ? cluster_.check_history() : failure;
+    return failure.empty() ? check_history() : failure;
   }
 
   std::string write_everything() {
