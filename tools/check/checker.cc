@@ -24,16 +24,15 @@ namespace {
 constexpr size_t kMaxCallsShown = 40;
 
 // In the order in which they are tried. No one of them suits every history.
-constexpr std::array<Guess, 10> kGuesses = {{{8, 1000, true},
-                                             {8, UINT64_MAX, true, true, true},
-                                             {8, UINT64_MAX, true, true},
-                                             {2, UINT64_MAX, true, true},
-                                             {2, 30},
-                                             {8, 100, true},
-                                             {8, 100'000, true},
-                                             {32, 1000, true},
-                                             {2, 1000},
-                                             {16, 300}}};
+constexpr std::array<Guess, 9> kGuesses = {{{8, 1000, true},
+                                            {8, UINT64_MAX, true, true},
+                                            {2, UINT64_MAX, true, true},
+                                            {2, 30},
+                                            {8, 100, true},
+                                            {8, 100'000, true},
+                                            {32, 1000, true},
+                                            {2, 1000},
+                                            {16, 300}}};
 
 std::optional<Violation> check_key(const History& history, std::string_view name,
                                    const KeyHistory& key, const CheckSettings& settings) {

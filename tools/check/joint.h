@@ -81,6 +81,8 @@ struct Part {
   absl::InlinedVector<Action, 1> actions;
 
   bool writes() const;
+  // Whether it writes without looking at what the key holds.
+  bool overwrites() const { return actions.front().kind == Action::kSet && writes(); }
   // The text that it needs to find, and the one that it leaves. Zero for none.
   uint32_t text_needed() const;
   uint32_t text_left() const;

@@ -312,17 +312,6 @@ uint64_t prepare(JointHistory& history, uint64_t spare_steps) {
   return kStepsPerAccess * history.accesses.size() + spare_steps;
 }
 
-// Gives the optional accesses of each call the earliest `stale_from` among them.
-void share_staleness(JointHistory& history, size_t calls) {
-  std::vector<Instant> earliest(calls, kNever);
-  for (const JointAccess& access : history.accesses) {
-    earliest[access.call] = std::min(earliest[access.call], access.stale_from);
-  }
-  for (JointAccess& access : history.accesses) {
-    if (access.is_optional()) access.stale_from = earliest[access.call];
-  }
-}
-
 }  // namespace
 
 SearchResult find_order(JointHistory history, uint64_t spare_steps) {
@@ -350,7 +339,6 @@ bool has_likely_order(const History& calls, JointHistory history, Guess guess,
           std::min(access.stale_from, later[static_cast<ptrdiff_t>(guess.stale_after) - 1]->end);
     }
   }
-  if (guess.stale_by_call) share_staleness(history, calls.calls.size());
   const uint64_t steps = prepare(history, spare_steps);
   JointSearch search(history, guess);
   return guess.is_local ? search.run_locally(steps) : search.run(steps).answer == Answer::kPossible;

@@ -24,9 +24,6 @@ struct Guess {
   bool stale_is_void = false;
   // Whether to change recent moves at random, rather than refute each in turn.
   bool is_local = false;
-  // An unknown take, claim, load or range delete has an access for each key or run. This makes all
-  // of them stale with the first. Otherwise those on rarely used keys stay likely for very long.
-  bool stale_by_call = false;
 };
 
 // False proves nothing.

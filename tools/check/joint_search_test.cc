@@ -462,6 +462,36 @@ TEST(JointSearchTest, AgreesWithBruteForce) {
   EXPECT_LT(violated, kRounds * 4 / 5);
 }
 
+// Each hold ended just before its key was written again, which only the end of a long scan shows.
+// An old take of unknown outcome can explain any five of the keys instead, but not all of them.
+TEST(JointSearchTest, AnOldUnknownTakeDoesNotHideThatHoldsEnded) {
+  constexpr size_t kHolds = 40;
+  History history;
+  const auto add = [&](Duration start, Duration length, Call call) {
+    call.start = Instant(start);
+    call.end = call.start + length;
+    history.calls.push_back(std::move(call));
+  };
+  for (size_t key = 1; key <= kHolds; ++key) {
+    add(1s + 1ms * key, 1us,
+        {.kind = Kind::kPut, .key = key_name(key), .value = "held", .ttl = 1s, .result = {}});
+    add(4s + 1ms * key, 1us,
+        {.kind = Kind::kPut, .key = key_name(key), .value = "sold", .result = {}});
+  }
+  add(0s, 1us, {.kind = Kind::kTake, .scan = {.limit = 5}});
+  add(3s, 2s, {.kind = Kind::kScan, .result = {}});
+
+  const CheckSettings settings{.steps_per_key = 20'000};
+  const Verdict verdict = check_history(history, settings);
+  ASSERT_TRUE(verdict.ok()) << describe(verdict.violations.front(), history);
+
+  // The take cannot explain six holds that were gone before their time.
+  for (size_t hold = 0; hold < 6; ++hold) history.calls[2 * hold].ttl = 10s;
+  const Verdict early = check_history(history, settings);
+  ASSERT_EQ(early.violations.size(), 1);
+  EXPECT_NE(early.violations[0].rule, Rule::kUndecided);
+}
+
 class LongJointHistoryTest : public testing::TestWithParam<Shape> {};
 
 // The limit on steps makes this a test of speed that no slow machine can fail.

@@ -70,6 +70,7 @@ std::optional<KeyId> PartialOrder::place(uint32_t access) {
   const auto& parts = history_.accesses[access].parts;
   finish_all(access);
   for (const Part& part : parts) place_reads_of(part.key);
+  place_reads_after_expiries(parts);
   for (const Part& part : parts) {
     const std::optional<Cell> next = history_.after(part, cells_[part.key]);
     if (!next || !change(part.key, *next)) return part.key;
@@ -158,6 +159,19 @@ void PartialOrder::place_reads_of(KeyId key) {
        at = links_[at].next) {
     try_read(at);
   }
+}
+
+// A hold that may have ended, and that `parts` overwrite without looking, can vanish just before
+// they do. The write leaves the same either way, so it never hurts to place the reads that hold in
+// between. The cells are put back only for change() to see which values the write destroys.
+void PartialOrder::place_reads_after_expiries(std::span<const Part> parts) {
+  absl::InlinedVector<std::pair<KeyId, Cell>, 1> ended;
+  for (const Part& part : parts) {
+    if (cells_[part.key].expiry > horizon() || !part.overwrites()) continue;
+    ended.emplace_back(part.key, std::exchange(cells_[part.key], Cell()));
+    place_reads_of(part.key);
+  }
+  for (const auto& [key, cell] : ended) cells_[key] = cell;
 }
 
 bool PartialOrder::change(KeyId key, const Cell& to) {

@@ -81,6 +81,7 @@ class PartialOrder {
   void finish_all(uint32_t access);
   void try_read(uint32_t link);
   void place_reads_of(KeyId key);
+  void place_reads_after_expiries(std::span<const Part> parts);
   bool change(KeyId key, const Cell& to);
 
   const JointHistory& history_;

@@ -98,9 +98,8 @@ class Simulation {
     save_history();
     // A watcher sees what a broken promise of any other kind leaves, so that is named first.
     if (const std::string wrong = watchers_.check(); !wrong.empty()) {
-      failure = check_history().empty() && !failure.starts_with("backup:")
-                    ? wrong + failure
-                    : failure + wrong;
+      failure = check_history().empty() && !failure.starts_with("backup:") ? wrong + failure
+                                                                           : failure + wrong;
     }
     return report(std::move(failure));
   }
