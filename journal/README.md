@@ -138,6 +138,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [purchase-workloads](purchase-workloads.md) | Workloads that audit their own books |
 | [measuring-builds](measuring-builds.md) | One script that compares builds, and tests that count packets |
 | [ci](ci.md) | Where the time of the full tests goes |
+| [the-checker-gives-up-on-overwritten-holds](the-checker-gives-up-on-overwritten-holds.md) | A seed that got no verdict |
 | [eased-tests](eased-tests.md) | Checks that were loosened, and are strict again |
 | [layout](layout.md) | The folders and their names, and a table from the old names to the new |
 | [simulator](simulator.md) | Whole clusters from a seed |

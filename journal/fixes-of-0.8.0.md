@@ -1,8 +1,8 @@
 # The fixes of 0.8.0: their cost, and the attempts to break them
 
-About ninety bugs of 0.7.0 were fixed in whole or in part, each with [its own entry](README.md#bugs-of-070).
-Together they cost the main workload nothing that four runs could show. Some cost availability, as listed below.
-Testers who had written no fix then found about thirty more bugs, a dozen of which the fixes had caused.
+The bugs of 0.7.0 were fixed in two batches, each bug with [its own entry](README.md#bugs-of-070).
+The first batch cost the main workload nothing that four runs could show. [The second](#the-second-batch) made its median write 1.6 ms slower. Some fixes cost availability, as listed below.
+After each batch, testers who had written no fix found about thirty more bugs, of which the fixes had caused up to a dozen.
 [The README](../README.md#known-issues) lists all that is still open.
 
 ## Speed
@@ -42,7 +42,7 @@ The p99 follows the host's waits, and not the release. The fixes were measured o
 | Rescues | F3 to F5, F7, F8, F15 and F17, also with TLS and mixed releases | A freed leaf hid a sound copy; an old leaf was preferred; a trial named a false loss | F5 |
 | The gateway | D1 to D7, D9, D10, Z3, Z4 and Z8, with real clients | A pipeline ran on in a cut; database 0 after an `MGET` | D3 |
 
-No tester has tried F6, F16, F18 or J5, nor the fixes in the third column.
+F6, F16, F18, J5 and the fixes in the third column were left to the testers of the second batch.
 
 The same testers checked each older test that a fix had changed, and found six weaker. Four have been made strict again: `Damage.*`, `SequencerTest.AUseThatIsForgottenStillCounts`, the gateway's fuzzer, and the model of a standby at level 6, which had been deleted.
 Three stories of the salvage no longer hit its last step with their faults. `EverythingRestartsWithOneDiskEmptyOrDamaged` no longer has a server that joins only itself, since J1's fix makes that one wait. The fuzzer still lets `EXEC` close a connection whose transaction has had an error. The new model of restores does not check that an earlier feeder stops.
@@ -52,3 +52,47 @@ Three stories of the salvage no longer hit its last step with their faults. `Eve
 - `test_so_it_has_for_a_client_that_does_nothing_in_between[is stopped-alice]` failed once on a loaded machine, and passed 60 times of 60 on 0.7.0. By reading, a stop between the two readings of the clock in `ClockWatch::look` would do that.
 - `test_an_interrupted_restore_can_be_run_again` once timed out in its set-up, at low priority and a load average of 90.
 - An `atomic` that fails on a hold which its own earlier step made is still told a wrong `ttl`, if the groups' times differ.
+
+## The second batch
+
+By the same command and on the same kind of machine, 2c94c12 and 72403aa0 ran in turn. No run had an error or a wrong answer. Both loaded their 20 million keys in 6 to 8 s.
+
+| Run | Writes' p50 (ms) | Writes' p99 | Lookups' p99 | Servers' CPU for a call (µs) | Clients' | The cores waited for the host (s) |
+|---|---|---|---|---|---|---|
+| 0.7.0 | 2.9 | 6.4 | 4.0 | 15.3 | 10.8 | 1 |
+| 0.8.0 | 4.5 | 7.1 | 3.7 | 15.7 | 10.7 | 0 |
+| 0.7.0 | 3.1 | 7.7 | 4.2 | 15.2 | 11.6 | 12 |
+| 0.8.0 | 4.7 | 7.6 | 3.9 | 15.9 | 10.9 | 1 |
+| 0.7.0 | 3.0 | 6.2 | 3.6 | 15.4 | 11.5 | 4 |
+| 0.8.0 | 4.6 | 7.5 | 3.9 | 16.1 | 10.8 | 0 |
+| 0.7.0 | 3.4 | 10.7 | 5.8 | 14.6 | 11.3 | 24 |
+| 0.8.0 | 5.5 | 9.8 | 4.5 | 16.0 | 12.0 | 19 |
+
+Nearly all of that is [U13](U13-a-cloned-write-gets-two-answers.md), which was measured by itself. So was [D14](D14-a-pipeline-in-a-cut-undoes-a-sale.md).
+With syncs of 1.5 s on one member, [E11](E11-members-never-caught-up.md)'s fix cut its groups' writes to about a fifth. The other entries give their own costs in availability.
+
+Three testers first went through the first batch:
+
+| Tester of | Tried | Found |
+|---|---|---|
+| Clients | The gateway's fixes; V5, V8 to V10, U9, U11, U15 and Z1; 31,000 given-up writes. U3, U8, V3, V4, V6 and V7 only by reading and by their scripts | D14 to D17, V14 to V16 |
+| Backups | 69 rounds of restores under faults, six upgrades with a standby, 24 planned switches, and F6 | R29 to R35, and more of R2 and F6 |
+| The promises | 5.4 million recorded calls under 268 faults; pre-votes, F16, F18, J5, T1, T5, T11, Y1 and Y4 | F22 to F24, J7, J8, V17, V18 |
+
+Five more then tried to break the second. The bugs in bold were caused by its fixes.
+
+| Tester of | Tried | Found |
+|---|---|---|
+| The gateway | D3, D12, D14, D15 | **D18 to D20**, D21 to D24 |
+| Holds | T4, T7 to T10, T13, T15, U13 | **T16**, T17 to T20 |
+| Disks | E1, E2, E17, F11, F21 to F24 | Six, see the entries from F25 and E22 on |
+| Restores | R2, R20, R26, R29 to R33, F6, F7, F9 | Seven, see the entries from R36 on |
+| Members | E7 to E9, E11, E13, E18 to E20, J6, F14 | J9, E30, E31, **F30**, F31 |
+
+No tester has tried the fixes of those last finds. Nor has one tried D16, D17, V12 to V18, U14, U16, Z5, Z9, Y7, E3 to E6, E10, E12, E14, E21, F5, F10, F19, F20, J7, J8, R28, T14 or T21.
+
+Seen, and not traced:
+
+- 4 of 2,000 new seeds of `five-pairs` do not heal in time ([E11](E11-members-never-caught-up.md)).
+- `test_a_cluster_grows_and_shrinks_three_times_and_then_repairs` had 1,862 failed calls within 7 s, once, at a load average of 130 on 32 cores.
+- `test_pauses` lost its paused server once under the thread sanitizer, with no report, in the second in which the shell that had started the tests ended.
