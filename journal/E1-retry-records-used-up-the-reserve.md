@@ -11,6 +11,8 @@ A checkpoint that finds no room is begun afresh, so it need not write what has b
 
 **Cost.** Below half the reserve, a new write with the caller's request ID is refused unless it deletes rows and does not return them. Repeats are answered. On short disks a write waits for its leaf. A replica's message has a new field, which 0.7.0 ignores.
 
-**What is left.** The small records of deletes are never refused. Nor are those of a `delete-range` or of an `atomic` of erasures that finds no row.
+**What is left.** The small records of deletes are never refused. Nor are those of a `delete-range` or of an `atomic` of erasures that finds no row, or whose condition fails on another group's key. The last holds that key's value.
 
 **Tests.** `FullDisks.KeepHalfTheReserveForDeletes`, `PagerTest.ACheckpointThatIsBegunAfresh*`.
+
+**Attempt to break it.** A tester of full disks found that an `atomic` of deletes with a condition was refused. It is now served, unless the condition fails on a row (`AtomicStory.ACheckedDeleteIsServedOnNearlyFullDisks`).

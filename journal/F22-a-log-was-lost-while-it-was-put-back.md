@@ -12,3 +12,14 @@ One that has lost its name stays open until a copy has it, however long that tak
 **Cost.** A `stat` by name for each segment in every batch, where there was an `fstat`.
 
 **Tests.** `test_no_write_is_lost_with_a_log_that_is[removed]`, `test_a_deleted_log_waits_for_the_room_to_be_put_back`.
+
+## Attempt to break it
+
+A tester of full disks found two more files that were not covered.
+
+| What showed | Now | Test |
+|---|---|---|
+| With both copies of the identity deleted, later sales were confirmed, and a restart found no cluster | It is written again from memory before a batch counts, at one more `stat` a batch | `Directory.ADeletedIdentityIsPutBackBeforeAWriteCounts` |
+| A server exited with code 2 if the draft of a snapshot was deleted | The copy is abandoned, and begun again | `Directory.ACopyWhoseDraftIsDeletedIsOnlyAbandoned` |
+
+The file `lock`, and those in `quarantine` and `orphans`, are not put back.

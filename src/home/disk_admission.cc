@@ -20,11 +20,34 @@ bool may_grow_the_rows(const pb::Write& write, const Row& row) {
   return !row || (write.kind() == pb::Write::PUT && write.value().size() > row->value.size());
 }
 
+// Conditions may come with the erasures.
 bool only_erases(std::string_view packed) {
+  bool erases = false;
   for (walk::StepReader steps(packed); const std::optional<walk::StepView> step = steps.next();) {
-    if (step->kind != walk::StepKind::kErase) return false;
+    if (step->kind == walk::StepKind::kErase) {
+      erases = true;
+    } else if (step->writes() || step->kind == walk::StepKind::kGet) {
+      return false;
+    }
   }
-  return true;
+  return erases;
+}
+
+// The record of a write that fails holds the value that it found. A condition on another group's
+// key cannot be judged here, and passes.
+DiskAdmission admit_conditions(std::string_view packed, Leadership& leadership) {
+  for (walk::StepReader steps(packed); const std::optional<walk::StepView> step = steps.next();) {
+    const group::OwnedBranch* owned = leadership.group().owned_branches().find_served(step->key);
+    if (step->writes() || owned == nullptr) continue;
+    const tree::Node* leaf = tree::descend(leadership.nodes(), owned->branch, {step->key});
+    if (leaf == nullptr) return DiskAdmission::kWaitForLeaf;
+    const Row row = leaf->find(step->key);
+    if (row && (step->kind == walk::StepKind::kExpectAbsent ||
+                (step->kind == walk::StepKind::kExpect && row->value != step->value))) {
+      return DiskAdmission::kRefuse;
+    }
+  }
+  return DiskAdmission::kLog;
 }
 
 // Whether the write erases rows, and its record holds none of their values.
@@ -52,7 +75,9 @@ DiskAdmission admit_to_disks(const pb::Continuation& continuation, const tree::N
   if (may_grow_the_rows(write, row)) return kRefuse;
   if (!write.has_caller_id() || replica.voters_with_room_only_for_deletes().empty()) return kLog;
   const auto logged = group::LoggedWrite::of(continuation.key(), write);
-  return frees_room(logged, row) || leadership.group().would_answer_unrun(logged) ? kLog : kRefuse;
+  if (leadership.group().would_answer_unrun(logged)) return kLog;
+  if (!frees_room(logged, row)) return kRefuse;
+  return write.kind() == pb::Write::ATOMIC ? admit_conditions(write.value(), leadership) : kLog;
 }
 
 }  // namespace roamtree::home

@@ -20,11 +20,12 @@ namespace roamtree::store {
 class DirectLogFiles final : public LogFiles {
  public:
   DirectLogFiles(Path directory, Path operators_folder, const CompletionQueue& completion_queue,
-                 uint64_t held_segment_bytes)
+                 uint64_t held_segment_bytes, std::function<Status()> mend_others)
       : directory_(std::move(directory)),
         operators_folder_(std::move(operators_folder)),
         completion_queue_(completion_queue),
-        held_segment_bytes_(held_segment_bytes) {}
+        held_segment_bytes_(held_segment_bytes),
+        kept_(std::move(mend_others)) {}
 
   ~DirectLogFiles() override;
 

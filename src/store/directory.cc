@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <mutex>
 
 #include <fmt/format.h>
 
@@ -35,7 +36,8 @@ class Directory final : public Disk {
         clock_note_(settings.token_folder, lock_, ".clock"),
         completion_queue_(std::move(post)),
         log_files_(path_ / kLogFolder, path_ / QuarantineFolder::kOperatorsFolder,
-                   completion_queue_, settings.held_segment_bytes),
+                   completion_queue_, settings.held_segment_bytes,
+                   [this] { return put_identity_back(); }),
         quarantine_(path_, stores_),
         stores_(path_ / kNodesFolder, completion_queue_, settings) {}
 
@@ -48,6 +50,8 @@ class Directory final : public Disk {
     Result<std::optional<std::string>> first = read_identity(kIdentityFile);
     if (first.status.code == Status::kFatal) return first;
     Result<std::optional<std::string>> spare = read_identity(kSpareIdentityFile);
+    const std::lock_guard lock(identity_mutex_);
+    identity_ = first.value ? first.value : spare.value;
     // Each mends the other. If that fails, the next save or start tries again.
     if (first.value) {
       if (spare.status.code == Status::kDamaged) write_identity(kSpareIdentityFile, *first.value);
@@ -59,8 +63,9 @@ class Directory final : public Disk {
 
   void save_identity(std::string bytes, Done<Status> done) override {
     auto work = [this, bytes = std::move(bytes)] {
-      const Status status = write_identity(kIdentityFile, bytes);
-      return status.ok() ? write_identity(kSpareIdentityFile, bytes) : status;
+      const std::lock_guard lock(identity_mutex_);
+      identity_ = bytes;
+      return write_both_identities(bytes);
     };
     identity_writer_.run(completion_queue_.make_task(std::move(work), std::move(done)));
   }
@@ -100,6 +105,24 @@ class Directory final : public Disk {
     return std::optional<std::string>(identity.value);
   }
 
+  // No start would use the log without it (store/kept_files.h). Either copy is enough.
+  Status put_identity_back() {
+    for (const char* name : {kIdentityFile, kSpareIdentityFile}) {
+      struct stat about {};
+      if (::stat((path_ / name).c_str(), &about) == 0 && about.st_size > 0) return {};
+    }
+    const std::lock_guard lock(identity_mutex_);
+    return identity_ ? write_both_identities(*identity_) : Status{};
+  }
+
+  Status write_both_identities(std::string_view bytes) const {
+    Status status = write_identity(kIdentityFile, bytes);
+    if (status.ok()) status = write_identity(kSpareIdentityFile, bytes);
+    // Another program has removed the draft, so another attempt may succeed.
+    if (status.is_missing) status.code = Status::kNoRoom;
+    return status;
+  }
+
   Status write_identity(const char* name, std::string_view bytes) const {
     const std::string sealed = seal(bytes);
     auto [status, draft] = write_file(path_ / kIdentityDraft, sealed);
@@ -133,6 +156,9 @@ class Directory final : public Disk {
   // The order matters: on destruction the threads end first, and the lock is released last.
   const Path path_;
   const File lock_;
+  // Guards the identity that was last loaded or saved, and its files.
+  std::mutex identity_mutex_;
+  std::optional<std::string> identity_;
   TokenFile token_;
   TokenFile clock_note_;
   const CompletionQueue completion_queue_;

@@ -194,6 +194,36 @@ TEST(Directory, ADeletedStoreIsPutBackBeforeACheckpointCountsAndBeforeItIsClosed
   EXPECT_EQ(stored.node_count, 20);
 }
 
+TEST(Directory, ADeletedIdentityIsPutBackBeforeAWriteCounts) {
+  RealTestDisk rig;
+  rig.await<Status>([&](auto done) { rig.disk->save_identity("cluster", done); });
+  Log log(*rig.disk, {}, [](const Status& status) { ASSERT_TRUE(status.ok()); });
+  log.recover({});
+  for (const char* name : {"identity", "identity.spare"}) std::filesystem::remove(rig.path / name);
+  const LogPosition position = log.append(kTopGroup, "record");
+  log.flush();
+  while (!log.is_durable(position)) rig.step();
+  EXPECT_EQ(rig.disk->load_identity().value, "cluster");
+}
+
+TEST(Directory, ACopyWhoseDraftIsDeletedIsOnlyAbandoned) {
+  RealTestDisk rig;
+  std::unique_ptr<NodeStore> store;
+  rig.open(store);
+  const Checkpoint before = rig.checkpoint(*store, all_nodes(5, 1)).value;
+  std::unique_ptr<CopyReader> reader;
+  rig.begin_copy(*store, reader);
+  const std::vector<std::string> chunks = rig.read_chunks(*reader, 200'000).value;
+  const std::unique_ptr<CopyWriter> writer = store->write_copy();
+  for (const std::string& chunk : chunks) {
+    rig.await<Status>([&](auto done) { writer->add(chunk, done); });
+  }
+  ASSERT_TRUE(std::filesystem::remove(rig.path / "nodes/1.draft"));
+  const auto installed = rig.await<Result<Checkpoint>>([&](auto done) { writer->install(done); });
+  EXPECT_EQ(installed.status.code, Status::kAbandoned);
+  EXPECT_EQ(rig.checkpoint(*store, all_nodes(5, 1)).value, before);
+}
+
 // Every call on a file fails once XFS has shut down.
 TEST(Directory, AFileWhoseSizeCannotBeToldIsAFailedDisk) {
   const File file;

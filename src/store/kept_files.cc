@@ -84,7 +84,8 @@ void KeptFiles::release(const Path& path) {
 
 Status KeptFiles::mend(Findings& findings) {
   for (int attempts = 0;; attempts++) {
-    Status status;
+    Status status = mend_others_();
+    if (status.code == Status::kFatal) return status;
     {
       const std::lock_guard lock(mutex_);
       // One that is put back may free the room that another lacks.

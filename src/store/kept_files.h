@@ -10,6 +10,7 @@
 #include <sys/types.h>
 
 #include <atomic>
+#include <functional>
 #include <map>
 #include <mutex>
 
@@ -33,6 +34,9 @@ class KeptFiles {
     bool has_lost_bytes = false;
   };
 
+  // `mend_others` is part of each `mend`, for files without which the log is of no use.
+  explicit KeptFiles(std::function<Status()> mend_others) : mend_others_(std::move(mend_others)) {}
+
   // Does nothing if the file is kept already.
   Status keep(const Path& path);
   // Call it before the file is removed, renamed or cut on purpose.
@@ -55,6 +59,7 @@ class KeptFiles {
   static Status mend_one(const Path& path, Kept& kept, Findings& findings);
   bool wait_after(const Status& failure, int attempts) const;
 
+  const std::function<Status()> mend_others_;
   std::atomic<bool> waits_ = true;
   std::mutex mutex_;
   std::map<Path, Kept> files_;

@@ -59,6 +59,7 @@ class ThreadedStores::Slot {
       // The next attempt begins another draft, so even a failed sync of this one does no harm.
       Result<Checkpoint> created = install(*begin_draft(), {});
       created.status = waiting_for_room(created.status);
+      if (created.status.is_missing) created.status.code = Status::kNoRoom;
       return created;
     }
     auto opened = std::make_shared<NodeFile>(path_, settings_, &stores_.saves_fingerprints_);
@@ -70,6 +71,7 @@ class ThreadedStores::Slot {
   // If it could not be created, its first commit says so.
   std::shared_ptr<NodeFile> begin_draft() const {
     auto draft = std::make_shared<NodeFile>(path_, settings_, &stores_.saves_fingerprints_);
+    if (!is_there(stores_.directory_).value) ensure_folder(stores_.directory_);
     draft->create(draft_path_);
     return draft;
   }
@@ -79,6 +81,7 @@ class ThreadedStores::Slot {
         draft.commit({.blob = std::move(blob)}, stores_.keeps_spare_records());
     if (!checkpoint.ok()) return checkpoint;
     checkpoint.status = rename_file(draft_path_, path_);
+    if (checkpoint.status.is_missing) return checkpoint;
     // Nobody knows which file has the name now, so this is more than a copy without room.
     checkpoint.status.lacks_room = false;
     replace(draft.shared_from_this());
@@ -222,6 +225,9 @@ class ThreadedStores::Writer final : public CopyWriter {
   // Damage to a draft is no reason to discard the store beside it, nor is its size one to stop.
   static Result<Checkpoint> spare_the_store(Result<Checkpoint> result) {
     if (result.status.lacks_room) return no_room();
+    if (result.status.is_missing) {
+      return Status{Status::kAbandoned, "Another program has deleted a copy; stop that program."};
+    }
     if (result.status.code == Status::kDamaged) result.status.code = Status::kAbandoned;
     return result;
   }

@@ -204,6 +204,19 @@ TEST_F(FullDisks, KeepHalfTheReserveForDeletes) {
   expect_every_row();
 }
 
+TEST_F(AtomicStory, ACheckedDeleteIsServedOnNearlyFullDisks) {
+  ASSERT_TRUE(alice.put("a", "held").ok());
+  for (SimulatedServer& server : cluster.servers())
+    server.set_disk_behaviour({.nearly_full = true});
+  cluster.wait(3s);
+  const auto erase_if = [&](const std::string& value) {
+    return run({S::expect("a", value), S::erase("a")}, {.request_id = cluster.new_request_id()});
+  };
+  EXPECT_EQ(erase_if("other").outcome, Outcome::kRefused);
+  EXPECT_TRUE(erase_if("held").ok());
+  for (SimulatedServer& server : cluster.servers()) server.set_disk_behaviour({});
+}
+
 TEST_F(AtomicStory, APinnedKeyIsReadOnFullDisks) {
   Trap& resolutions = cluster.intercept(is_resolving);
   const std::string large(16'000, 'v');
