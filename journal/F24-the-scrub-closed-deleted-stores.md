@@ -11,3 +11,6 @@
 **Cost.** Two system calls a second for each store.
 
 **Tests.** `test_deleted_stores_are_put_back`, `Directory.ADeletedStoreIsPutBack*`.
+
+**Attempt to break it.** A tester of full disks lost rows in two ways. A copy that ran out of room was taken for whole, and a copy that was deleted again was opened as a new, empty store.
+The original is now closed only for a copy that is as long.

@@ -34,11 +34,19 @@ Status copy_back(const File& file, const Path& draft, const Path& path) {
   if (error) return cannot("put back", path, error.value());
   const Result<File> copy = File::open(draft, O_RDONLY);
   status = copy.ok() ? copy.value.sync() : copy.status;
+  // The library reports no error if the disk fills midway.
+  if (status.ok() && !is_as_long_as(copy.value, file)) status = cannot("put back", path, ENOSPC);
   if (status.ok()) status = move_aside(path);
   return status.ok() ? rename_file(draft, path) : status;
 }
 
 }  // namespace
+
+bool is_as_long_as(const File& copy, const File& original) {
+  const Result<uint64_t> copied = copy.size();
+  const Result<uint64_t> wanted = original.size();
+  return copied.ok() && wanted.ok() && copied.value >= wanted.value;
+}
 
 Result<bool> put_back_if_lost(const File& file, const Path& path) {
   struct stat held {};

@@ -20,6 +20,9 @@
 
 namespace roamtree::store {
 
+// False if either length cannot be told.
+bool is_as_long_as(const File& copy, const File& original);
+
 // Unless `path` still names the file, durably puts a copy of it there, and returns true. Returns
 // kNoRoom if that must wait: for room, or for another program to leave the folder alone.
 Result<bool> put_back_if_lost(const File& file, const Path& path);

@@ -1,5 +1,6 @@
 #include "store/threaded_stores.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -108,7 +109,12 @@ class ThreadedStores::Slot {
     if (!is_copied.value) return is_copied.status;
     auto copy = std::make_shared<NodeFile>(path_, settings_, &stores_.saves_fingerprints_);
     Status status = copy->open().status;
-    if (status.ok() || status.code == Status::kDamaged) {
+    // If the name has been lost again, LMDB has made an empty store under it.
+    const bool is_whole = status.ok()
+                              ? is_as_long_as(copy->file(), file_->file())
+                              : status.code == Status::kDamaged &&
+                                    is_as_long_as(File::open(path_, O_RDONLY).value, file_->file());
+    if (is_whole) {
       replace(std::move(copy));
     } else {
       remove_file(path_);
