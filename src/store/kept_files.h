@@ -10,6 +10,7 @@
 #include <sys/types.h>
 
 #include <atomic>
+#include <functional>
 #include <map>
 #include <mutex>
 
@@ -18,6 +19,9 @@
 #include "store/file.h"
 
 namespace roamtree::store {
+
+// False if either length cannot be told.
+bool is_as_long_as(const File& copy, const File& original);
 
 // Unless `path` still names the file, durably puts a copy of it there, and returns true. Returns
 // kNoRoom if that must wait: for room, or for another program to leave the folder alone.
@@ -32,6 +36,9 @@ class KeptFiles {
     // Some file had been cut short. It has its length again, but not its contents.
     bool has_lost_bytes = false;
   };
+
+  // `mend_others` is part of each `mend`, for files without which the log is of no use.
+  explicit KeptFiles(std::function<Status()> mend_others) : mend_others_(std::move(mend_others)) {}
 
   // Does nothing if the file is kept already.
   Status keep(const Path& path);
@@ -55,6 +62,7 @@ class KeptFiles {
   static Status mend_one(const Path& path, Kept& kept, Findings& findings);
   bool wait_after(const Status& failure, int attempts) const;
 
+  const std::function<Status()> mend_others_;
   std::atomic<bool> waits_ = true;
   std::mutex mutex_;
   std::map<Path, Kept> files_;
