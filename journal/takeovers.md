@@ -70,4 +70,4 @@ The quick hand-back from a relay was taken out again. With it five stories faile
 ## Every follower learns from a needless takeover
 
 `Takeover.IsNotBegunAgainForPausesThatWereTooShortForIt` failed for 1 seed of 24. Only the follower that had found the leader stalled became lenient. The other forgot the leader as soon as it was replaced, and began the next needless takeover.
-Keeping the watch of a leader that had been probed did not help, since that follower had seen no steady beat, and had sent no probe. Now a leader that is replaced while silent counts as stalled at every follower.
+Keeping the watch of a leader that had been probed did not help, since that follower had grown more patient, and had sent no probe. Nor did going by its own patience. Now a leader that is replaced after 15 ms of silence counts as stalled at every follower.

@@ -65,7 +65,7 @@ void BeatWatch::note_packet(Instant at) {
 }
 
 void BeatWatch::note_role(bool leads, Instant now) {
-  if (!std::exchange(leads_, leads) || leads || now - heard_at_ < patience_) return;
+  if (!std::exchange(leads_, leads) || leads || now - heard_at_ < kLeastPatience) return;
   stage_ = Stage::kStalled;
   deadline_ = kNever;
 }
