@@ -11,6 +11,8 @@ Which of two groups has the newer rows is still open, where the rescue has lost 
 - **Cost.** A write that was refused during the outage, and is repeated with its old ID, is unknown too.
 - **Test.** `Rescue.ARetryOfAWriteThatTheLastCopyMissedDoesNotRunAgain`.
 
+R41, R42 and R44 closed three gaps in this. By reading, one is left: a last copy from before its group logged level 7 sets no bar.
+
 ## Still open: the older rows
 
 A sound source has keys sealed for a retired group, a revived group claims them at a later epoch, and group 0 has forgotten their route. Two histories give the same answers to the rescue:

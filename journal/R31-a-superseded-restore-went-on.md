@@ -1,6 +1,6 @@
 # R31: a restore that had lost some keys went on with the others
 
-A process also raises its fence on what is left of the jobs that it has cut.
+A process also raises a fence on what is left of the jobs that it has cut. Using its own caused [R37](R37-stored-spans-changed-their-job.md) and [R43](R43-a-repeat-skipped-rows-that-nobody-stored.md).
 R29 to R31 share one rule, which is in `backup/restore_jobs.h`: a job that takes keys from another leaves that one as safe as it was.
 
 - **Found by** a tester of backups.

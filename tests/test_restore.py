@@ -149,6 +149,16 @@ def test_a_repeat_leaves_out_the_keys_that_were_restored_ahead_of_it(halted, tmp
     assert cluster("dump", *PATIENTLY).stdout == lines(MANY[1:-1])
 
 
+@pytest.mark.parametrize("flags", [[], ["--only-absent"]])
+def test_a_repeat_knows_what_it_had_stored_beside_keys_that_were_restored(halted, tmp_path, flags):
+    cluster, job = halted
+    job.kill()
+    cluster("delete", "00001", *PATIENTLY)
+    cluster("restore", tmp_path / "backup", *flags, "--to", "00001", *PATIENTLY)
+    cluster("restore", tmp_path / "backup", *PATIENTLY)
+    assert cluster("dump", *PATIENTLY).stdout == lines(MANY[:1] + MANY[2:])
+
+
 @pytest.mark.parametrize("halted", [["--replace"]], indirect=True)
 def test_a_restore_that_loses_some_keys_writes_to_none(halted, tmp_path):
     cluster, job = halted

@@ -45,10 +45,10 @@ def test_a_feeder_that_wakes_after_its_successor_changes_nothing(new_cluster, tm
     assert standby("scan", "--from", LAST_KEY).stdout == f"{LAST_KEY}\tsold\nseat\tsold\n"
 
 
-def rescue(cluster):
+def rescue(cluster, program=ROAMTREE):
     cluster.kill(1, 2)
     command = ("rescue", "--lost", cluster.addresses.split(",", 1)[1], "--accept-data-loss", *PATIENTLY)
-    wait_until(lambda: cluster(*command, expect=None).returncode == DONE)
+    wait_until(lambda: cluster(*command, program=program, expect=None).returncode == DONE)
 
 
 def test_a_feeder_that_is_started_again_does_not_undo_a_takeover(new_cluster, tmp_path):
@@ -89,6 +89,7 @@ def test_a_standby_stops_before_a_rescue_of_the_first_cluster(new_cluster, tmp_p
     # A refill is pointed to the last instant that has the rows.
     main("delete", "seat", *PATIENTLY)
     refusal = main("restore", tmp_path, "--only-absent", *PATIENTLY, expect=BAD_INPUT).stderr
+    assert main("restore", tmp_path, "--replace", "--from", "s", *PATIENTLY, expect=BAD_INPUT).stderr == refusal
     main("restore", tmp_path, "--only-absent", "--at", re.search(r"--at (\S+)", refusal)[1], *PATIENTLY)
     assert main("get", "seat", *PATIENTLY).stdout == "sold\n"
     main("put", "seat", "free", *PATIENTLY)
@@ -294,6 +295,18 @@ def test_a_standby_of_the_last_releases_command_takes_no_write_until_its_takeove
     standby("delete", "other", *PATIENTLY)
     standby("restore", folder, *keys, program=LAST)
     standby(*sale)
+
+
+@needs_last_release
+def test_a_rescue_by_the_last_releases_command_bars_earlier_request_ids(new_cluster):
+    cluster, earlier = new_cluster(), request_id()
+    # The survivor must then store this write, and so have the group's feature level.
+    cluster.pause(2)
+    cluster("put", "seat", "free", *PATIENTLY)
+    rescue(cluster, LAST)
+    cluster("put", "seat", "bob", *PATIENTLY)
+    cluster("put", "seat", "ann", "--request-id", earlier, *PATIENTLY, expect=UNKNOWN)
+    assert cluster("get", "seat", *PATIENTLY).stdout == "bob\n"
 
 
 @needs_last_release

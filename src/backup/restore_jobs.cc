@@ -90,29 +90,10 @@ bool is_repeat_of(const Job& job, const RestoreWish& wish) {
   return have_one_instant(job, wish.job);
 }
 
-// For a range that holds keys, and is to keep them.
-Judgement judge_repeat(const pb::RestoreRecord& record, const RestoreWish& wish, const Job& first) {
-  KeyRanges uncovered = difference_of({keys_of(wish.job)}, keys_finished_for(first, record));
-  for (const Job& job : record.jobs()) {
-    if (job.id() == first.id() && job.phase() == first.phase() && have_one_instant(job, first)) {
-      uncovered = difference_of(uncovered, {keys_of(job)});
-    }
-  }
-  // A refill of some of a job's keys asks also for the rows that the job has stored before.
-  const auto is_cut = [&](const Job& job) {
-    return overlap(job, wish.job) && !difference_of({keys_of(job)}, {keys_of(wish.job)}).empty();
-  };
-  const bool is_refill =
-      wish.mode == Mode::kOnlyAbsent && find_in(record.jobs(), is_cut) != nullptr;
-  if (uncovered.empty() && !is_refill && is_repeat_of(first, wish)) {
-    return {first.phase() == Job::ENDING ? Verdict::kEnd : Verdict::kResume, &first};
-  }
-  // Another backup may have refilled some of the job's keys. The job still knows the rest.
-  const bool is_repeat = !is_refill && first.id() != 0 && first.phase() == Job::RESTORING &&
-                         is_repeat_of(first, wish) && first_keys_of(first) == keys_of(wish.job);
-  // Whoever names a time, or gives a plain scan, asks for those rows beside whatever is there.
+// A new job that keeps what is there. Whoever names a time, or gives a plain scan, asks for those
+// rows beside any others.
+Judgement judge_refill(const pb::RestoreRecord& record, const RestoreWish& wish) {
   const auto is_in_the_way = [&](const Job& job) {
-    if (is_repeat && job.id() == first.id()) return false;
     const bool is_meant =
         wish.job.at_ms() != 0 ||
         (!wish.is_folder && (wish.job.time_ms() == 0 || have_one_instant(job, wish.job)));
@@ -122,8 +103,37 @@ Judgement judge_repeat(const pb::RestoreRecord& record, const RestoreWish& wish,
            (wish.mode != Mode::kOnlyAbsent || !is_meant || is_slip);
   };
   const Job* unfinished = find_in(record.jobs(), is_in_the_way);
-  if (unfinished != nullptr) return {Verdict::kUnfinished, unfinished};
-  return is_repeat ? Judgement{Verdict::kResume, &first} : Judgement{Verdict::kBegin};
+  return {unfinished != nullptr ? Verdict::kUnfinished : Verdict::kBegin, unfinished};
+}
+
+// For a range that holds keys, and is to keep them.
+Judgement judge_repeat(const pb::RestoreRecord& record, const RestoreWish& wish, const Job& first) {
+  KeyRanges uncovered = difference_of({keys_of(wish.job)}, keys_finished_for(first, record));
+  const Job* other = nullptr;
+  for (const Job& job : record.jobs()) {
+    if (job.id() == first.id() && job.phase() == first.phase() && have_one_instant(job, first)) {
+      uncovered = difference_of(uncovered, {keys_of(job)});
+    } else if (overlap(job, wish.job)) {
+      other = &job;
+    }
+  }
+  // A refill of some of a job's keys asks also for the rows that the job has stored before.
+  const auto is_cut = [&](const Job& job) {
+    return job.id() == first.id() && overlap(job, wish.job) &&
+           !difference_of({keys_of(job)}, {keys_of(wish.job)}).empty();
+  };
+  const bool is_refill =
+      wish.mode == Mode::kOnlyAbsent && find_in(record.jobs(), is_cut) != nullptr;
+  // Another backup may have refilled some of the job's keys. The job still knows the rest.
+  const bool has_first_keys = first.id() != 0 && first.phase() == Job::RESTORING &&
+                              first_keys_of(first) == keys_of(wish.job);
+  if (is_refill || !is_repeat_of(first, wish) || (!uncovered.empty() && !has_first_keys)) {
+    return judge_refill(record, wish);
+  }
+  // A repeat takes no key from another open job, since it knows neither what that one has stored
+  // nor what it has yet to do.
+  if (other != nullptr) return {Verdict::kUnfinished, other};
+  return {first.phase() == Job::ENDING ? Verdict::kEnd : Verdict::kResume, &first};
 }
 
 // With kBegin, the job is one that is superseded.

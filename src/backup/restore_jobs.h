@@ -19,9 +19,13 @@
 //    standby whose takeover has begun.
 //  - A job keeps its instant, and the groups note which keys it has stored. So a repeat does not
 //    mix two instants, and brings back no key that was erased since.
+//  - Only a new job takes keys from another. A repeat is refused while another job is open on any
+//  of
+//    its keys.
 //  - A job that takes keys from another leaves that one as safe as it was. It fences the other's
 //    process on all its keys. If it ends, the other's repeat counts its keys as stored. If it gives
 //    up, the other has them again.
+//  - A process's fence is on its own keys alone, so it writes and notes no others.
 //  - A process supersedes only those that had claimed before it started, or feeders.
 //  - A supervisor may start a feeder at any time. So a feeder begins no standby where the same
 //    cluster's backup has been restored, nor in a cluster that has been a standby or been rescued.

@@ -33,8 +33,8 @@ class RestoreJobs : public testing::Test {
     record = plan.record;
     return plan;
   }
-  void run(const RestoreWish& wish) {
-    const uint64_t fence = claim(wish).job.fence();
+  void run(const RestoreWish& wish, const RestoreFacts& facts = {}) {
+    const uint64_t fence = claim(wish, facts).job.fence();
     record = with_job_ended(record, fence);
   }
 
@@ -88,6 +88,31 @@ TEST_F(RestoreJobs, ARepeatSkipsOnlyThoseOfItsKeysThatWereReplacedOrGivenItsInst
   const RestorePlan repeat = claim(whole);
   EXPECT_EQ(repeat.job.id(), id);
   EXPECT_EQ(keys_finished_for(repeat.job, record), (KeyRanges{{"a", "b"}, {"w", "x"}}));
+}
+
+TEST_F(RestoreJobs, ARepeatTakesNoKeyFromAnotherOpenJob) {
+  const KeyRange event{"m", "n"};
+  for (const auto mode : {kIntoEmpty, kOnlyAbsent}) {
+    for (const auto others_mode : {kOnlyAbsent, kReplace}) {
+      for (const auto phase : {pb::RestoreJob::RESTORING, pb::RestoreJob::ENDING}) {
+        for (const bool was_restored : {false, true}) {
+          record.Clear();
+          RestoreWish whole = of_folder(mode, 1);
+          whole.is_folder = false;
+          claim(whole, {.is_empty = true});
+          if (was_restored) run(of_folder(kOnlyAbsent, 1, event), {.is_empty = true});
+          pb::RestoreJob other = claim(of_folder(others_mode, 1, event), {.is_empty = true}).job;
+          other.set_phase(phase);
+          record = with_job(record, other.fence(), other);
+          const RestorePlan refused = claim(whole);
+          EXPECT_EQ(refused.verdict, Verdict::kUnfinished);
+          EXPECT_EQ(refused.job.id(), other.id());
+          run(of_folder(others_mode, 1, event));
+          EXPECT_EQ(claim(whole).verdict, Verdict::kResume);
+        }
+      }
+    }
+  }
 }
 
 TEST_F(RestoreJobs, ARefillFromTheSameBackupDoesNotEndAReplacement) {

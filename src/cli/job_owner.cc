@@ -171,11 +171,16 @@ Result JobOwner::bar(pb::DateSet dates, bool releases) {
   return RequestDates::bar(client_, serialize(dates));
 }
 
+// The rests of other jobs get a fence that no process has. Under this one's, its last load would
+// note their keys as stored.
 Result JobOwner::try_raise(const pb::DateSet& dates) {
   for (const pb::RestoreJob& rest : backup::rests_beside(job_, record_)) {
     pb::DateSet none;
     *none.mutable_restore() = backup::bar_of(rest, /*releases=*/false);
-    if (Result raised = RequestDates::bar(client_, serialize(none)); !raised.ok()) return raised;
+    use_fence(job_.fence() + 1);
+    Result raised = RequestDates::bar(client_, serialize(none));
+    use_fence(job_.fence());
+    if (!raised.ok()) return raised;
   }
   return bar(dates, /*releases=*/false);
 }

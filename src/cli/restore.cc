@@ -310,10 +310,12 @@ class Restore {
     }
   }
 
-  // A refill is for rows that a rescue has lost, and no instant since has those.
+  // A refill, or a replacement in the rescued cluster itself, is for rows that the rescue has lost.
+  // No instant since has those.
   uint64_t choose_instant(const BackupFolder& folder) const {
-    const uint64_t before =
-        request_.only_absent && !request_.at_ms ? folder.last_before_rollback() : 0;
+    const bool mends =
+        request_.only_absent || (request_.replace && owner_.cluster() == wish_.job.cluster());
+    const uint64_t before = mends && !request_.at_ms ? folder.last_before_rollback() : 0;
     if (before == 0) return folder.latest(request_.at_ms);
     throw bad_input(
         "The cluster that {} is of was rescued or went back, so its latest instant lacks what was "

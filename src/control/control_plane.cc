@@ -85,7 +85,8 @@ void ControlPlane::receive(PeerId from, const pb::ControlMessage& message) {
       *answer(from).mutable_verdict() = planner_.fix_topology(message.set_topology());
       return;
     case pb::ControlMessage::kRescue:
-      *answer(from).mutable_rescue_answer() = take_rescue_step(message.rescue(), host_);
+      *answer(from).mutable_rescue_answer() =
+          take_rescue_step(message.rescue(), host_, transport_.median_wall_clock());
       return;
     case pb::ControlMessage::kRescueNotice:
       for (const uint64_t id : message.rescue_notice().rescues()) {

@@ -5,6 +5,7 @@
 #include "admin/ownership_check.h"
 #include "balance/layout.h"
 #include "base/serialize.h"
+#include "group/date_set.h"
 #include "group/top.h"
 #include "home/group_state_machine.h"
 
@@ -16,6 +17,24 @@ std::string command_for(const pb::Rescue& step) {
   *command.mutable_rescue() = step;
   if (step.has_revive()) command.mutable_rescue()->mutable_revive()->clear_last_term();
   return serialize(command);
+}
+
+// Keys that a rescue has set back lack the retry records of any date up to the present. An orphan
+// knows only of the dates that it saw, and the command of release 0.7.0 names none.
+pb::Rescue with_forgotten_dates(pb::Rescue step, const group::Group& group, uint64_t now_ms) {
+  if (group.id() == kTopGroup || group.level() < kOrphanRefills) return step;
+  if (step.has_settle() && step.settle().forgotten_until_ms() == 0) {
+    step.mutable_settle()->set_forgotten_until_ms(now_ms);
+  }
+  if (pb::DateSet seen; step.has_refill() && seen.ParseFromString(step.refill().used_dates())) {
+    group::DateSet dates(seen, SIZE_MAX);
+    // Earlier IDs are too old anyway. If the clocks are far ahead, this spares the right time.
+    dates.add(now_ms - std::min(now_ms, 2 * group.retention_ms()), now_ms, SIZE_MAX);
+    pb::DateSet forgotten;
+    dates.save(forgotten);
+    step.mutable_refill()->set_used_dates(serialize(forgotten));
+  }
+  return step;
 }
 
 void revive(const pb::Rescue& step, replica::Replica& replica) {
@@ -78,7 +97,7 @@ bool add_routes(replica::Replica& top, pb::RescueAnswer& answer) {
 
 }  // namespace
 
-pb::RescueAnswer take_rescue_step(const pb::Rescue& step, replica::Host& host) {
+pb::RescueAnswer take_rescue_step(const pb::Rescue& step, replica::Host& host, WallTime now) {
   replica::Replica* replica = host.find(GroupId{step.group()});
   if (replica == nullptr) return {};
   if (step.has_give_up()) {
@@ -95,7 +114,7 @@ pb::RescueAnswer take_rescue_step(const pb::Rescue& step, replica::Host& host) {
       spdlog::warn("LOST: the operator's rescue found no owner for the keys {}.",
                    admin::in_words(KeyRange{route.low(), route.high()}));
     }
-    replica->propose(command_for(step));
+    replica->propose(command_for(with_forgotten_dates(step, group, to_unix_ms(now))));
   }
   return rescue_answer_of(group, /*with_claims=*/group.rescue().frozen());
 }

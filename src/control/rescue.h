@@ -8,7 +8,8 @@
 namespace roamtree::control {
 
 // Takes one step of a rescue. The answer is empty unless this server is the group's home.
-pb::RescueAnswer take_rescue_step(const pb::Rescue& step, replica::Host& host);
+// `now` is by most servers' clocks.
+pb::RescueAnswer take_rescue_step(const pb::Rescue& step, replica::Host& host, WallTime now);
 // Says which keys a group holds, likewise. Group 0 holds none, and gives its routes instead, each
 // as a claim whose move leads to the owner.
 pb::RescueAnswer tell_ownership(const pb::OwnershipQuery& query, replica::Host& host);

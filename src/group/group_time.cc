@@ -94,7 +94,14 @@ void GroupTime::bar_forgotten(const KeyRanges& keys, uint64_t until_ms) {
   if (until_ms == 0) return;
   pb::DateSet dates;
   dates.add_intervals()->set_last_ms(until_ms);
-  for (const KeyRange& range : keys) bar_restored(range, dates, pb::DateSet::FORGOTTEN);
+  // The group's time may be far behind. If it is the clocks that are far ahead, the dates between
+  // are still to come, so those stay free.
+  DateSet recent;
+  recent.add(until_ms - std::min(until_ms, 2 * config_.retention_ms()), until_ms, max_intervals());
+  for (const KeyRange& range : keys) {
+    bar_restored(range, dates, pb::DateSet::FORGOTTEN);
+    if (until_ms > now_ms_ + kMostFutureMs) bar(range, recent);
+  }
 }
 
 bool GroupTime::is_barred(const KeyRanges& keys, uint64_t date_ms, BarKind least) const {

@@ -26,7 +26,7 @@ bool overlaps(const pb::RestoreFences::Range& range, const KeyRanges& keys) {
 }
 
 bool continues(const pb::RestoreFences::Range& left, const pb::RestoreFences::Range& right) {
-  return left.high() == right.low() && left.fence() == right.fence() &&
+  return left.high() == right.low() && left.fence() == right.fence() && left.job() == right.job() &&
          left.is_stored() == right.is_stored();
 }
 
@@ -124,8 +124,9 @@ void RestoreFences::apply_bar(uint64_t fence, const pb::Restore& bar, const KeyR
     return;
   }
   if (bar.is_exclusive()) {
+    // A raise lists one branch at a time, so the others still need an old standby's gate.
+    if (bar.finished() || !may_have_old_feeder()) end_feeder(fence + 1);
     feeders_fence_ = std::max(feeders_fence_, fence + 1);
-    end_feeder(fence + 1);
   }
   for (const KeyRange& keys : intersection_of({keys_of(bar)}, {branch})) {
     if (bar.finished()) {

@@ -144,6 +144,30 @@ TEST_F(FencedJob, NotesWhatItsLoadsHaveStoredAsFewRanges) {
   EXPECT_EQ(listed.ranges(1).high(), "k4");
 }
 
+TEST_F(FencedJob, KeepsItsKeysApartFromAnotherJobsUnderTheSameFence) {
+  bar(source, 10);
+  RestoreFences fences = source->fences();
+  pb::Restore neighbour;
+  neighbour.set_job(2);
+  neighbour.set_low("n");
+  fences.apply_bar(10, neighbour, {});
+  EXPECT_EQ(fences.within({"k", "n"}).ranges(0).job(), 1);
+  EXPECT_EQ(fences.within({"n", ""}).ranges(0).job(), 2);
+}
+
+TEST_F(FencedJob, EndsAnOldFeedersStandbyOnlyWithItsOwnRelease) {
+  RestoreFences fences;
+  fences.apply_bar(5, {}, {});
+  pb::Restore takeover;
+  takeover.set_job(10);
+  takeover.set_is_exclusive(true);
+  fences.apply_bar(10, takeover, {"", "m"});
+  EXPECT_TRUE(fences.may_have_old_feeder());
+  takeover.set_finished(true);
+  fences.apply_bar(10, takeover, {"", "m"});
+  EXPECT_FALSE(fences.may_have_old_feeder());
+}
+
 TEST_F(FencedJob, HasNoRoomForALoadThatItWouldNotNote) {
   bar(source, 10);
   RestoreFences fences = source->fences();

@@ -112,6 +112,27 @@ TEST_F(MarkStory, AnOldFeedersFenceMakesWritesNeedGroup0OnlyUntilThatHasAnswered
   home.start();
 }
 
+TEST_F(MarkStory, AnOldFeedersStandbyRefusesWritesOnceANewProcessHasClaimedIt) {
+  pb::RestoreChange claim;
+  claim.mutable_from();
+  pb::RestoreJob& takeover = *claim.mutable_to()->add_jobs();
+  takeover.set_id(200);
+  takeover.set_fence(200);
+  takeover.set_is_exclusive(true);
+  takeover.set_low("m");
+  Pending barred;
+  Pending claimed;
+  bob.host().post([&] {
+    bob.engine().set_fence(100);
+    bob.engine().bar_dates("", [&](Result result) { barred = std::move(result); });
+    bob.engine().change_restores(claim, 20s, [&](Result result) { claimed = std::move(result); });
+  });
+  ASSERT_TRUE(end(barred).ok());
+  ASSERT_TRUE(end(claimed).ok());
+  EXPECT_EQ(alice.put("m", "sold").outcome, Outcome::kRefused);
+  EXPECT_TRUE(alice.put("a", "sold").ok());
+}
+
 TEST_F(MarkStory, LostNewsIsRepeatedAsSoonAfterMarksThatFailed) {
   Trap& news = hold_news_for(groups[0]);
   const Taken& mark = begin_mark();

@@ -357,6 +357,9 @@ TEST(Rescue, TakesKeysThatNoGroupHoldsFromTheLatestOrphan) {
   for (const int member : {0, 1, 2}) leave_orphan_on(member);
   ASSERT_TRUE(story.alice.put("n", rows["n"] = "later").ok());
   leave_orphan_on(1);
+  story.cluster.wait(5s);
+  const WriteOptions missed{.request_id = story.cluster.new_request_id()};
+  ASSERT_TRUE(story.alice.put("m00", "missed", missed).ok());
   ASSERT_EQ(story.cluster.move({"p", "s"}, target), "");
   story.cluster.wait(1s);
   story.lose_all_but(survivor, target);
@@ -371,6 +374,7 @@ TEST(Rescue, TakesKeysThatNoGroupHoldsFromTheLatestOrphan) {
   EXPECT_THAT(message, HasSubstr(R"(to "p" came from an orphan)"));
   EXPECT_THAT(message, HasSubstr(R"(LOST: all keys from "p" to "s".)"));
   EXPECT_EQ(story.alice.put("n", "earlier", options).outcome, Outcome::kUnknown);
+  EXPECT_EQ(story.alice.put("m00", "missed", missed).outcome, Outcome::kUnknown);
   story.expect_to_last(rows);
 }
 
@@ -385,6 +389,19 @@ TEST(Rescue, ARetryOfAWriteThatTheLastCopyMissedDoesNotRunAgain) {
   ASSERT_TRUE(story.alice.put("n", "later", {.request_id = story.cluster.new_request_id()}).ok());
   EXPECT_EQ(story.alice.put("n", "earlier", options).outcome, Outcome::kUnknown);
   story.expect_to_last({{"n", "later"}});
+}
+
+TEST(Rescue, ARetryDoesNotRunAgainThoughTheLastCopysTimeIsFarBehind) {
+  Disaster story(3);
+  SimulatedServer& survivor = story.last_member_of(kFirstGroup);
+  story.leave_behind(survivor, kFirstGroup);
+  story.cluster.wait(12min);
+  const WriteOptions options{.request_id = story.cluster.new_request_id()};
+  ASSERT_TRUE(story.alice.put("n", "earlier", options).ok());
+  story.lose_all_but(survivor, kFirstGroup);
+  ASSERT_EQ(story.rescue().outcome, Outcome::kDone);
+  ASSERT_TRUE(story.alice.put("n", "later", {.request_id = story.cluster.new_request_id()}).ok());
+  EXPECT_EQ(story.alice.put("n", "earlier", options).outcome, Outcome::kUnknown);
 }
 
 TEST(Rescue, CompletesAWriteThatASoundGroupCommittedAndAnOrphanHasPinned) {

@@ -5,11 +5,19 @@
 
 #include "base/bound.h"
 #include "base/probes.h"
+#include "group/restore_record.h"
 
 namespace roamtree::home {
 namespace {
 
 using Answer = pb::MarkMessage::Answer;
+
+// The standby, or the job that is ending it. Empty if there is neither.
+pb::RestoreJob standby_in(const pb::MarkRecord& record) {
+  const pb::RestoreRecord restores = group::restores_in(record);
+  const auto found = std::ranges::find_if(restores.jobs(), &pb::RestoreJob::is_exclusive);
+  return found != restores.jobs().end() ? *found : pb::RestoreJob();
+}
 
 // The rest after a mark, however many clients ask. It is at least this many times as long as the
 // mark took, so that few writes meet an armed group, but no longer than the second time.
@@ -130,7 +138,7 @@ void MarkCoordinator::answer_queries() {
       pb::MarkMessage& message =
           *channel_.answer(leadership_.replica(), from_home->first).mutable_mark();
       *message.mutable_standby_answer()->mutable_question() = from_home->second;
-      *message.mutable_standby_answer()->mutable_standby() = record().standby();
+      *message.mutable_standby_answer()->mutable_standby() = standby_in(record());
       continue;
     }
     pb::MarkAnswer& answer =

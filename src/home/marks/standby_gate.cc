@@ -30,8 +30,9 @@ void StandbyGate::receive(const pb::MarkMessage::StandbyAnswer& answer) {
   if (replica::Term{question.term()} != leadership_.term() || stamp <= cleared_) return;
   cleared_ = stamp;
   answered_fence_ = question.fence();
-  // A feeder may record its standby after a takeover, but then has a lower fence.
-  if (answer.standby().fence() >= question.fence()) {
+  // An old feeder may record its standby after a takeover, but then has a lower fence. A job with
+  // an ID has taken the standby on, and may have yet to list its keys here.
+  if (answer.standby().id() != 0 || answer.standby().fence() >= question.fence()) {
     keys_ = {{answer.standby().low(), answer.standby().high()}};
     return;
   }
