@@ -378,10 +378,11 @@ TEST(Rescue, TakesKeysThatNoGroupHoldsFromTheLatestOrphan) {
   story.expect_to_last(rows);
 }
 
-TEST(Rescue, ARetryOfAWriteThatTheLastCopyMissedDoesNotRunAgain) {
-  Disaster story(6);
+void expect_missed_write_not_to_run_again(int servers, Duration behind) {
+  Disaster story(servers);
   SimulatedServer& survivor = story.last_member_of(kFirstGroup);
   story.leave_behind(survivor, kFirstGroup);
+  story.cluster.wait(behind);
   const WriteOptions options{.request_id = story.cluster.new_request_id()};
   ASSERT_TRUE(story.alice.put("n", "earlier", options).ok());
   story.lose_all_but(survivor, kFirstGroup);
@@ -391,17 +392,12 @@ TEST(Rescue, ARetryOfAWriteThatTheLastCopyMissedDoesNotRunAgain) {
   story.expect_to_last({{"n", "later"}});
 }
 
+TEST(Rescue, ARetryOfAWriteThatTheLastCopyMissedDoesNotRunAgain) {
+  expect_missed_write_not_to_run_again(6, 0s);
+}
+
 TEST(Rescue, ARetryDoesNotRunAgainThoughTheLastCopysTimeIsFarBehind) {
-  Disaster story(3);
-  SimulatedServer& survivor = story.last_member_of(kFirstGroup);
-  story.leave_behind(survivor, kFirstGroup);
-  story.cluster.wait(12min);
-  const WriteOptions options{.request_id = story.cluster.new_request_id()};
-  ASSERT_TRUE(story.alice.put("n", "earlier", options).ok());
-  story.lose_all_but(survivor, kFirstGroup);
-  ASSERT_EQ(story.rescue().outcome, Outcome::kDone);
-  ASSERT_TRUE(story.alice.put("n", "later", {.request_id = story.cluster.new_request_id()}).ok());
-  EXPECT_EQ(story.alice.put("n", "earlier", options).outcome, Outcome::kUnknown);
+  expect_missed_write_not_to_run_again(3, 12min);
 }
 
 TEST(Rescue, CompletesAWriteThatASoundGroupCommittedAndAnOrphanHasPinned) {
