@@ -12,5 +12,4 @@
 
 **Tests.** `test_deleted_stores_are_put_back`, `Directory.ADeletedStoreIsPutBack*`.
 
-**Attempt to break it.** A tester of full disks lost rows in two ways. A copy that ran out of room was taken for whole, and a copy that was deleted again was opened as a new, empty store.
-The original is now closed only for a copy that is as long.
+**Attempt to break it.** See [F25](F25-a-store-was-given-up-for-a-bad-copy.md).

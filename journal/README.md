@@ -436,6 +436,7 @@ The first letter of an ID names the part. [The README](../README.md#known-issues
 | [E19](E19-draining-a-dead-server.md) | Draining a dead server removed it, and said bad input |
 | [E20](E20-an-overruled-change-of-replicas.md) | An overruled `replicas` waited for nothing |
 | [E21](E21-probation-before-zones.md) | `replicas 3` left two replicas in one zone |
+| [E22](E22-large-rows-give-no-room-back.md) | Deleting a few large rows gives no room back |
 | [F1](F1-a-sound-replica.md) | Rows were lost though `healthy`, `safe_to_stop` and `verify` passed after each disk |
 | [F2](F2-the-last-copy-was-deleted.md) | A server deleted the last copy of a group |
 | [F3](F3-a-salvage-replays-before-it-mends.md) | A salvage replays before it mends |
@@ -460,6 +461,7 @@ The first letter of an ID names the part. [The README](../README.md#known-issues
 | [F22](F22-a-log-was-lost-while-it-was-put-back.md) | Servers exited, and lost the log that they were putting back |
 | [F23](F23-writes-went-into-an-emptied-log.md) | Writes were confirmed into a log that had been emptied or renamed |
 | [F24](F24-the-scrub-closed-deleted-stores.md) | The scrub threw away deleted stores that were still open |
+| [F25](F25-a-store-was-given-up-for-a-bad-copy.md) | A deleted store was given up for a copy that was short or empty |
 | [J1](J1-a-lost-address-draws-in-a-new-cluster.md) | A new cluster on a lost machine's address merged into the old one |
 | [J2](J2-an-address-is-no-identity.md) | Whichever cluster answered first was taken |
 | [J3](J3-silence-was-taken-for-no-cluster.md) | `status` advised `init` in an outage, and that founded a second cluster |
@@ -503,6 +505,15 @@ The first letter of an ID names the part. [The README](../README.md#known-issues
 | [R33](R33-a-refill-ended-a-replacement.md) | `--only-absent` ended half of a `--replace` |
 | [R34](R34-commands-of-the-last-release.md) | A follower or a restore of 0.7.0 keeps its faults after an upgrade |
 | [R35](R35-restores-of-different-events.md) | Restores of different events refused each other |
+| [R36](R36-a-takeover-from-an-old-feeder.md) | A standby of 0.7.0 took a sale as its takeover began |
+| [R37](R37-stored-spans-changed-their-job.md) | Stored spans changed their job |
+| [R38](R38-a-replace-took-the-rescued-instant.md) | The `--replace` that a rescue printed restored the rescued rows |
+| [R39](R39-a-repeat-ended-another-job.md) | A repeat ended half of another restore |
+| [R40](R40-many-replacements-bar-other-keys.md) | Many replacements make retries of other keys unknown |
+| [R41](R41-a-retry-ran-again-on-an-orphans-keys.md) | A retry ran again on keys that came from an orphan |
+| [R42](R42-a-rescue-by-the-old-command.md) | A retry ran again after a rescue by the command of 0.7.0 |
+| [R43](R43-a-repeat-skipped-rows-that-nobody-stored.md) | A repeat skipped rows that nobody had stored |
+| [R44](R44-a-retry-ran-again-on-an-old-copy.md) | A retry ran again if the last copy was over ten minutes old |
 | [T1](T1-an-ended-hold-is-confirmed.md) | A hold that had ended was made permanent while others moved in |
 | [T2](T2-one-clock-that-skips-ends-holds.md) | One monotonic clock that skipped ahead ended holds early |
 | [T3](T3-a-slow-wall-clock-lengthens-holds.md) | One slow wall clock lengthened holds at every move |

@@ -85,8 +85,8 @@ Five more then tried to break the second. The bugs in bold were caused by its fi
 |---|---|---|
 | The gateway | D3, D12, D14, D15 | **D18 to D20**, D21 to D24 |
 | Holds | T4, T7 to T10, T13, T15, U13 | **T16**, T17 to T20 |
-| Disks | E1, E2, E17, F11, F21 to F24 | Six, see the entries from F25 and E22 on |
-| Restores | R2, R20, R26, R29 to R33, F6, F7, F9 | Seven, see the entries from R36 on |
+| Disks | E1, E2, E17, F11, F21 to F24 | **F25**, E22, **a refused delete** (under E1), and a lost identity and an exit (under F22) |
+| Restores | R2, R20, R26, R29 to R33, F6, F7, F9 | R36, **R37**, R38, **R39**, R40 to R42. Their fixer found **R43** and R44 |
 | Members | E7 to E9, E11, E13, E18 to E20, J6, F14 | J9, E30, E31, **F30**, F31 |
 
 No tester has tried the fixes of those last finds. Nor has one tried D16, D17, V12 to V18, U14, U16, Z5, Z9, Y7, E3 to E6, E10, E12, E14, E21, F5, F10, F19, F20, J7, J8, R28, T14 or T21.

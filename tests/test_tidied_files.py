@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import time
 
 import pytest
 from harness import PATIENTLY, wait_until
@@ -65,3 +66,17 @@ def test_deleted_stores_are_put_back(new_fleet):
     assert not any("damaged" in server.log() for server in fleet.servers)
     restart_all(fleet)
     assert fleet("dump", *PATIENTLY).stdout == "first\talice\nsecond\tbob\n"
+
+
+def test_a_store_is_not_given_up_for_a_copy_that_was_deleted_at_once(new_fleet):
+    fleet = new_fleet()
+    stores = list(fleet.directory.glob("*/nodes/*.lmdb"))
+    until = time.monotonic() + 5
+    while time.monotonic() < until:
+        for store in stores:
+            store.unlink(missing_ok=True)
+        time.sleep(0.0002)
+    wait_until(lambda: all(store.exists() for store in stores))
+    fleet("verify", *PATIENTLY)
+    assert not any("damaged" in server.log() for server in fleet.servers)
+    fleet.assert_none_has_ended(fleet.servers)
