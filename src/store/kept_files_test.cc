@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <atomic>
 #include <csignal>
 #include <filesystem>
 
@@ -20,13 +19,9 @@ void limit_files_to(rlim_t bytes) {
   setrlimit(RLIMIT_FSIZE, &limit);
 }
 
-// As on a disk that is full after 64 KiB of the copy, for so many writes.
-Result<bool> put_back_despite(int failures, const File& file, const Path& path) {
-  static std::atomic<int> failures_left;
-  failures_left = failures;
-  const auto handler = std::signal(SIGXFSZ, [](int) {
-    if (--failures_left == 0) limit_files_to(RLIM_INFINITY);
-  });
+// As on a disk that fills during the copy, gets a little room, and fills again.
+Result<bool> put_back_on_a_filling_disk(const File& file, const Path& path) {
+  const auto handler = std::signal(SIGXFSZ, [](int) { limit_files_to(128 << 10); });
   limit_files_to(64 << 10);
   Result<bool> result = put_back_if_lost(file, path);
   limit_files_to(RLIM_INFINITY);
@@ -40,14 +35,12 @@ TEST(KeptFiles, ACopyThatIsCutShortDoesNotTakeTheName) {
   const Path path = folder / "store";
   const Result<File> file = File::open(path, O_RDWR | O_CREAT);
   ASSERT_TRUE(file.value.write(0, std::string(1 << 20, 'x')).ok());
-  for (int failures = 1; failures <= 4; failures++) {
-    std::filesystem::remove(path);
-    if (!put_back_despite(failures, file.value, path).ok()) {
-      EXPECT_FALSE(std::filesystem::exists(path));
-      ASSERT_TRUE(put_back_if_lost(file.value, path).ok());
-    }
-    EXPECT_EQ(std::filesystem::file_size(path), 1 << 20) << failures;
-  }
+  std::filesystem::remove(path);
+
+  EXPECT_FALSE(put_back_on_a_filling_disk(file.value, path).ok());
+  EXPECT_FALSE(std::filesystem::exists(path));
+  EXPECT_TRUE(put_back_if_lost(file.value, path).value);
+  EXPECT_EQ(std::filesystem::file_size(path), 1 << 20);
   std::filesystem::remove_all(folder);
 }
 
