@@ -435,6 +435,8 @@ The first letter of an ID names the part. [The README](../README.md#known-issues
 | [E19](E19-draining-a-dead-server.md) | Draining a dead server removed it, and said bad input |
 | [E20](E20-an-overruled-change-of-replicas.md) | An overruled `replicas` waited for nothing |
 | [E21](E21-probation-before-zones.md) | `replicas 3` left two replicas in one zone |
+| [E30](E30-going-to-three-keeps-a-hung-disk.md) | Going to three replicas keeps a hung disk |
+| [E31](E31-a-drain-beside-a-hung-disk.md) | A drain beside a hung disk stops its repair |
 | [F1](F1-a-sound-replica.md) | Rows were lost though `healthy`, `safe_to_stop` and `verify` passed after each disk |
 | [F2](F2-the-last-copy-was-deleted.md) | A server deleted the last copy of a group |
 | [F3](F3-a-salvage-replays-before-it-mends.md) | A salvage replays before it mends |
@@ -459,6 +461,8 @@ The first letter of an ID names the part. [The README](../README.md#known-issues
 | [F22](F22-a-log-was-lost-while-it-was-put-back.md) | Servers exited, and lost the log that they were putting back |
 | [F23](F23-writes-went-into-an-emptied-log.md) | Writes were confirmed into a log that had been emptied or renamed |
 | [F24](F24-the-scrub-closed-deleted-stores.md) | The scrub threw away deleted stores that were still open |
+| [F30](F30-a-rebuilt-identity-misses-new-groups.md) | A rescue after a rebuilt identity drops the newest groups |
+| [F31](F31-two-histories-share-terms.md) | Replicas differ after a start from snapshots of before a growth |
 | [J1](J1-a-lost-address-draws-in-a-new-cluster.md) | A new cluster on a lost machine's address merged into the old one |
 | [J2](J2-an-address-is-no-identity.md) | Whichever cluster answered first was taken |
 | [J3](J3-silence-was-taken-for-no-cluster.md) | `status` advised `init` in an outage, and that founded a second cluster |
@@ -467,6 +471,7 @@ The first letter of an ID names the part. [The README](../README.md#known-issues
 | [J6](J6-init-on-an-emptied-server.md) | `init` on an emptied server founded a second cluster |
 | [J7](J7-empty-disks-founded-later-groups-again.md) | Empty disks founded later groups again, and overwrote the right ones |
 | [J8](J8-a-cluster-of-level-6-was-founded-again.md) | A cluster that was made at feature level 6 was founded again by empty disks |
+| [J9](J9-init-through-one-name.md) | `init` through one name founded a second cluster |
 | [R1](R1-a-feeder-undid-a-takeover.md) | A feeder erased the sales made after a takeover |
 | [R2](R2-a-standby-took-a-sale.md) | A standby confirmed a sale, and lost it |
 | [R3](R3-a-feeder-ignored-its-range.md) | A feeder ignored its wider range |
