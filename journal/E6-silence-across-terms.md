@@ -3,7 +3,7 @@
 **Decision.** A voter's silence belongs to its group, and not to one leader's term (`raft/silences.h`).
 A leader tells its counts to its followers with each append, and a candidate counts its unanswered requests for votes.
 The next leader carries on from there. Its followers still ping the suspect for half a second before they give it up.
-The guard that delayed the return of leadership in groups of five is deleted.
+The guard that delays the return of leadership in groups of five is still there (`ReplicaReconciler::return_leadership`).
 It costs about 15 bytes an append while a voter is silent. An older program ignores them, and counts afresh if it leads.
 
 ## How it showed

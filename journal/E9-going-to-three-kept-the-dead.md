@@ -17,7 +17,7 @@ The planner's view lags by about a second, and its choice was never reviewed. Th
 
 `FailedOfFive.GoingToThreeKeepsTheLivingThoughOthersHaveJustDied` fails without the fix. The tester's script passes.
 
-Two older tests reached their starting state by such a removal: `HostTest.AReplicaFoundDamagedWhileItIsBehind…` and `Leaver.AnOldDiskALaggardAndAnEmptyReplica…`. In both, the member that misses the change now answers heartbeats meanwhile. Its disk misses the same entries, and the checks are the same.
+Two older tests reached their starting state by such a removal: `HostTest.AReplicaFoundDamagedWhileItIsBehind…` and `Leaver.AnOldDiskALaggardAndAnEmptyReplica…`. In both, the member that misses the change now answers heartbeats meanwhile. Its disk misses the same entries, and the checks are the same. On a reviewer's advice, the first also asserts that the change was missed.
 
 ## An attempt that failed
 

@@ -194,6 +194,8 @@ TEST_F(HostTest, AReplicaFoundDamagedWhileItIsBehindDoesNotWaitForFormerMembers)
   };
   restart(0);
   ASSERT_TRUE(cluster.run_until([&] { return cluster.replica(0, kGroup) != nullptr; }));
+  ASSERT_TRUE(cluster.replica(0, kGroup)->latest_membership().is_voter(cluster.id(2)));
+  ASSERT_FALSE(cluster.replica(0, kGroup)->latest_membership().contains(cluster.id(3)));
   store::Drive::Store& store = cluster.drive(0).stores[kGroup];
   store.rotten = store.nodes.begin()->first;
   ASSERT_TRUE(cluster.run_until([&] { return discarded.times() > 0; }));

@@ -204,7 +204,7 @@ TEST_F(ControlPlaneTest, RacingInitsFoundOneCluster) {
   world.fabric.conditions().most_delay = 30ms;
   for (int round = 0; round < 8; round++) {
     const size_t first = machines.size();
-    const Addresses servers = start_servers(4);
+    const Addresses servers = start_servers(6);
     std::vector<Operator*> racers;
     for (const std::string& server : servers) {
       Operator& racer = *racers.emplace_back(&new_operator({server}));
