@@ -9,7 +9,7 @@ An empty server whose `--join` names only itself is still not refilled, and cann
 
 **Cause.** Only a call from its cluster told the emptied server that it had one, so silence was taken for "no cluster". The other two founders had merely made themselves known, which says nothing about the server that they name.
 
-**Fix.** `Founding::find_unvouched`. It counts the servers that answer, and not the addresses, so another name for the first server does not pass. A name that stands for several is dialled again until three have answered.
+**Fix.** `Founding::find_unvouched`. It counts the servers that answer, and not the addresses, so another name for the first server does not pass. A name that stands for several was dialled again until three had answered, which left [J9](J9-init-through-one-name.md).
 To wait longer for a call would not do, since the cluster may be down for any time.
 
 **Cost.** If every `join` names only the first server, `init` must now be given three addresses. The manual's way, and `serve --help`, always had all of them in `join`.

@@ -68,6 +68,46 @@ def test_a_cluster_is_founded_through_one_name_for_all_its_servers(run_with_dns)
         "$roamtree" get seat --cluster all.test:7400 --timeout 20""") == "ann\n"
 
 
+# The name `many` stands for the hosts in $hosts. `serve N LISTEN FLAG...` starts a server that joins it.
+ONE_NAME = """
+    printf '%s many\\n' $hosts >>hosts
+    echo 'hosts: files' >nsswitch.conf
+    for file in hosts nsswitch.conf; do mount --bind $file /etc/$file; done
+    export RESOLV_MULTI=on
+    serve() {
+      "$roamtree" serve --dir s$1 --machine m$1 --memory-mib 256 --join many:7400 --insecure \\
+        --listen "${@:2}" 2>s$1.log &
+    }
+"""
+
+
+def test_init_waits_for_every_host_of_a_name(run_with_dns):
+    """A silent one may hold a cluster, of which another has lost its disk."""
+    said = run_with_dns("bash", "-ec", "hosts=$(echo 127.0.1.{1..4})" + ONE_NAME + """
+        for n in 1 2 4; do serve $n 127.0.1.$n:7400; done
+        until grep -s '127.0.1.3:7400, a host of many:7400, does not answer' refusal; do
+          if "$roamtree" init --cluster many:7400 --timeout 3 >refusal 2>&1; then
+            cat refusal >&2
+            exit 1
+          fi
+        done
+        serve 3 127.0.1.3:7400
+        "$roamtree" init --cluster many:7400 --timeout 60 2>&1""")
+    assert "Created a cluster of 4 servers" in said
+
+
+@pytest.mark.parametrize("host", ["127.0.1.$n", "[fd00::$n]"], ids=["ipv4", "ipv6"])
+def test_init_needs_only_one_family_of_a_name(run_with_dns, host):
+    said = run_with_dns("bash", "-ec", "hosts=$(echo 127.0.1.{1..3} fd00::{1..3})" + ONE_NAME + f"""
+        for n in 1 2 3; do
+          ip address add fd00::$n dev lo nodad
+          echo "{host.strip("[]")} own$n" >>hosts
+        done
+        for n in 1 2 3; do serve $n "{host}:7400" --advertise own$n:7400; done
+        "$roamtree" init --cluster many:7400 --timeout 60 2>&1""")
+    assert "Created a cluster of 3 servers" in said
+
+
 @pytest.mark.parametrize("signal", ["KILL", "STOP"])
 def test_a_name_of_several_servers_serves_with_any_of_them_down(run_with_dns, signal):
     assert run_with_dns("bash", "-ec", CLUSTER + f"""

@@ -25,6 +25,7 @@
 #include "monitor/monitor.h"
 #include "net/event_loop.h"
 #include "net/exposure.h"
+#include "net/name_hosts.h"
 #include "net/socket.h"
 #include "net/warnings.h"
 #include "server/memory.h"
@@ -145,6 +146,7 @@ server::ServerSettings server_settings(const ServeRequest& request) {
   settings.control_plane.cpu_seconds = [] {
     return static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
   };
+  settings.control_plane.look_up_hosts = net::look_up_hosts;
   settings.replica.trust_disk = request.trust_disk;
   if (request.lend_above) settings.home.comfortable_load = static_cast<float>(*request.lend_above);
   if (request.node_bytes) settings.home.node_bytes = *request.node_bytes;

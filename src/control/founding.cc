@@ -38,6 +38,12 @@ pb::Verdict waiting_for_founder(const std::string& address) {
                              address));
 }
 
+pb::Verdict waiting_for_lookup(const std::string& address) {
+  return verdict(
+      pb::Verdict::PENDING,
+      fmt::format("The hosts of {} are not known yet; check the name servers.", address));
+}
+
 pb::Verdict waiting_for_disk(const std::string& address) {
   return verdict(
       pb::Verdict::PENDING,
@@ -78,12 +84,44 @@ Founding::Founding(const ControlSettings& settings, const Clock& clock, Random& 
       identity_(identity),
       gossip_(gossip) {}
 
-void Founding::add_participants(const auto& addresses, bool are_earlier_founders) {
+void Founding::add_participants(const auto& addresses, Reason reason) {
   for (const std::string& address : addresses) {
     if (address.empty() || address == settings_.address) continue;
     if (poll_->participants.size() >= balance::kMaxServers) return;
-    poll_->participants[address].is_earlier_founder |= are_earlier_founders;
+    Participant& participant = poll_->participants[address];
+    participant.reason = std::max(participant.reason, reason);
   }
+}
+
+void Founding::look_up_aliases() {
+  for (auto& [address, alias] : poll_->aliases) {
+    if (!alias.hosts.empty()) continue;
+    if (!alias.lookup.valid()) alias.lookup = settings_.look_up_hosts(address);
+    if (alias.lookup.wait_for(0s) != std::future_status::ready) continue;
+    alias.hosts = alias.lookup.get();
+    add_participants(alias.hosts, Reason::kHostOfAlias);
+  }
+}
+
+// A server may have a host of each family, and listen on only one. So one family is enough, unless
+// the other has more hosts.
+std::string Founding::find_silent(const std::vector<std::string>& hosts) const {
+  const auto is_ipv6 = [](const std::string& host) { return host.starts_with('['); };
+  const auto is_silent = [&](const std::string& host) {
+    const auto found = poll_->participants.find(host);
+    return found == poll_->participants.end() ? host != settings_.address
+                                              : !found->second.has_answered();
+  };
+  std::map<bool, std::vector<std::string>> families;
+  for (const std::string& host : hosts) families[is_ipv6(host)].push_back(host);
+  std::string awaited;
+  for (const auto& [ipv6, family] : families) {
+    if (2 * family.size() < hosts.size()) continue;
+    const auto silent = std::ranges::find_if(family, is_silent);
+    if (silent == family.end()) return "";
+    if (awaited.empty()) awaited = *silent;
+  }
+  return awaited;
 }
 
 pb::Verdict Founding::request(const pb::InitRequest& request) {
@@ -102,7 +140,7 @@ pb::Verdict Founding::request(const pb::InitRequest& request) {
     poll_->joins[settings_.address] = gossip_.join();
     add_participants(gossip_.join());
     add_participants(request.servers());
-    add_participants(identity_.founders(), /*are_earlier_founders=*/true);
+    add_participants(identity_.founders(), Reason::kEarlierFounder);
   }
   pb::Verdict progress = evaluate();
   if (progress.kind() == pb::Verdict::REFUSED) poll_.reset();
@@ -140,16 +178,17 @@ void Founding::receive(PeerId from, const pb::RollAnswer& answer) {
     // That server's cluster may have been founded with this server in it.
     return gossip_.catch_up(from, /*version=*/1);
   }
-  participant->second.answered = true;
-  participant->second.reached.insert(answer.server().address());
+  participant->second.reached = answer.server().address();
   poll_->joins[answer.server().address()] = {answer.join().begin(), answer.join().end()};
   poll_->free[answer.server().address()] = answer.server();
   participant->second.founders_stored = std::ranges::count_if(
       answer.founders(), [&](const std::string& address) { return poll_->free.contains(address); });
   add_participants(answer.join());
   add_participants(answer.heard());
-  add_participants(answer.founders(), /*are_earlier_founders=*/true);
-  participant->second.may_redial = answer.dialled() != answer.server().address();
+  add_participants(answer.founders(), Reason::kEarlierFounder);
+  if (settings_.look_up_hosts && answer.dialled() != answer.server().address()) {
+    poll_->aliases.try_emplace(answer.dialled());
+  }
 }
 
 void Founding::tick() {
@@ -159,6 +198,7 @@ void Founding::tick() {
     return;
   }
   add_participants(std::views::keys(gossip_.heard()));
+  look_up_aliases();
   if (evaluate().kind() == pb::Verdict::DONE) {
     const std::vector<std::string> slow = yet_to_store();
     if (slow.empty()) return found();
@@ -168,10 +208,8 @@ void Founding::tick() {
   // With too few machines, ask everybody again: a server that has answered may since have heard
   // from more.
   const bool too_few = count_machines() < poll_->replicas || !find_unvouched().empty();
-  for (auto& [address, participant] : poll_->participants) {
-    if (too_few && std::exchange(participant.may_redial, false))
-      transport_.hang_up(server_id(address));
-    if (!participant.answered || too_few) ask(address, /*with_founders=*/false);
+  for (const auto& [address, participant] : poll_->participants) {
+    if (!participant.has_answered() || too_few) ask(address, /*with_founders=*/false);
   }
 }
 
@@ -188,7 +226,7 @@ void Founding::ask(const std::string& address, bool with_founders) {
 std::vector<std::string> Founding::yet_to_store() const {
   std::vector<std::string> slow;
   for (const auto& [address, participant] : poll_->participants) {
-    if (participant.answered && participant.founders_stored < poll_->free.size()) {
+    if (participant.has_answered() && participant.founders_stored < poll_->free.size()) {
       slow.push_back(address);
     }
   }
@@ -208,11 +246,18 @@ void Founding::add_servers_at(const std::vector<std::string>& addresses,
       servers.push_back(server);
     }
   };
-  for (const std::string& address : addresses) {
-    if (servers.size() == kFewestNamed) return;
+  const auto add_server_at = [&](const std::string& address) {
     if (address == settings_.address) add(address);
     const auto found = poll_->participants.find(address);
-    if (found != poll_->participants.end()) std::ranges::for_each(found->second.reached, add);
+    if (found != poll_->participants.end() && found->second.has_answered()) {
+      add(found->second.reached);
+    }
+  };
+  for (const std::string& address : addresses) {
+    if (servers.size() == kFewestNamed) return;
+    add_server_at(address);
+    const auto alias = poll_->aliases.find(address);
+    if (alias != poll_->aliases.end()) std::ranges::for_each(alias->second.hosts, add_server_at);
   }
 }
 
@@ -242,8 +287,14 @@ pb::Verdict Founding::evaluate() const {
   const bool is_early = age < settings_.join_timeout;
   const int machines = count_machines();
   for (const auto& [address, participant] : poll_->participants) {
-    if (participant.answered) continue;
-    return participant.is_earlier_founder ? waiting_for_founder(address) : waiting_for(address);
+    if (participant.has_answered() || participant.reason == Reason::kHostOfAlias) continue;
+    return participant.reason == Reason::kEarlierFounder ? waiting_for_founder(address)
+                                                         : waiting_for(address);
+  }
+  for (const auto& [address, alias] : poll_->aliases) {
+    if (alias.hosts.empty()) return waiting_for_lookup(address);
+    const std::string silent = find_silent(alias.hosts);
+    if (!silent.empty()) return waiting_for(fmt::format("{}, a host of {},", silent, address));
   }
   if (machines < poll_->replicas) {
     return verdict(

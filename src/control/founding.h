@@ -9,6 +9,10 @@
 // to them. Servers that have merely made themselves known show nothing about the one that they
 // name.
 //
+// An *alias* is an address at which a server answers that advertises another. It may be a name for
+// several, of which a dial reaches only one that runs. So the poll looks it up, and treats its
+// hosts as if they had been written out.
+//
 // Two polls that share a server never both succeed. Each answer names the servers that its sender
 // has heard from, including the coordinators of other polls, and those servers must answer too. So
 // one of the two polls must ask the other's coordinator, and a coordinator never answers without
@@ -19,9 +23,9 @@
 // later poll needs an answer from each of those addresses. See journal/founding.md.
 #pragma once
 
+#include <future>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -43,21 +47,28 @@ class Founding {
   void tick();
 
  private:
+  // Why an address is polled. Of several reasons, the last in this list counts.
+  enum class Reason { kHostOfAlias, kKnown, kEarlierFounder };
   struct Participant {
-    bool is_earlier_founder = false;
-    bool answered = false;
+    bool has_answered() const { return !reached.empty(); }
+
+    Reason reason = Reason::kHostOfAlias;
     // How many of the poll's free servers this server has recorded on its disk as founders.
     size_t founders_stored = 0;
-    // The servers that have answered at this address, which may be a name for several.
-    std::set<std::string> reached;
-    // A server of another name has answered on the present link. The next link may reach another.
-    bool may_redial = false;
+    // The server that last answered at this address.
+    std::string reached;
+  };
+  struct Alias {
+    std::future<std::vector<std::string>> lookup;
+    // Empty until a lookup has succeeded.
+    std::vector<std::string> hosts;
   };
   struct Poll {
     uint64_t nonce = 0;
     Instant began{};
     int replicas = 0;
     std::map<std::string, Participant> participants;
+    std::map<std::string, Alias> aliases;
     // The servers that are in no cluster, by the address that each advertises.
     std::map<std::string, pb::Directory::Server> free;
     // The addresses that `init` was given, and the --join addresses of each free server.
@@ -68,7 +79,10 @@ class Founding {
     Instant taken_at = kNever;
   };
 
-  void add_participants(const auto& addresses, bool are_earlier_founders = false);
+  void add_participants(const auto& addresses, Reason reason = Reason::kKnown);
+  void look_up_aliases();
+  // One of an alias's hosts that must still answer, or "".
+  std::string find_silent(const std::vector<std::string>& hosts) const;
   void ask(const std::string& address, bool with_founders);
   // The servers that have answered, but do not yet have all the founders on their disks.
   std::vector<std::string> yet_to_store() const;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <future>
 #include <string>
 #include <vector>
 
@@ -45,6 +46,8 @@ struct ControlSettings {
   std::function<double()> cpu_seconds = [] { return 0.0; };
   // Is called for each report (stolen_time.h).
   std::function<float()> stolen_share = [] { return 0.0F; };
+  // As in net/name_hosts.h. Null on a network that has no names.
+  std::function<std::future<std::vector<std::string>>(const std::string&)> look_up_hosts;
 
   balance::Settings placement;
 
