@@ -76,13 +76,18 @@ bool LoggedWrites::has_attempt_at(const pb::Continuation& write) {
   return requests_.contains(request_of(write));
 }
 
-bool LoggedWrites::has_outlasted_a_hold(std::string_view key, const MemberClocks& clocks) const {
-  if (holds_.empty()) return false;
-  const auto has_outlasted = [&](std::string_view held) {
+uint64_t LoggedWrites::first_end_on(std::string_view key) const {
+  if (holds_.empty()) return tree::kNoExpiry;
+  const auto end_on = [&](std::string_view held) {
     const auto holds = holds_.find(absl::string_view(held.data(), held.size()));
-    return holds != holds_.end() && clocks.latest_ms() >= holds->second.first_end_ms;
+    return holds != holds_.end() ? holds->second.first_end_ms : tree::kNoExpiry;
   };
-  return has_outlasted(key) || has_outlasted(kAnyKey);
+  return tree::earlier_expiry(end_on(key), end_on(kAnyKey));
+}
+
+bool LoggedWrites::has_outlasted_a_hold(std::string_view key, const MemberClocks& clocks) const {
+  const uint64_t end_ms = first_end_on(key);
+  return end_ms != tree::kNoExpiry && clocks.latest_ms() >= end_ms;
 }
 
 void LoggedWrites::add(replica::LogIndex index, pb::Continuation& continuation, Instant now,

@@ -57,6 +57,8 @@ class LoggedWrites {
   }
   // No later than the end of any of their holds, or kNoExpiry.
   uint64_t earliest_end_ms() const { return has_holds() ? earliest_end_ms_ : tree::kNoExpiry; }
+  // The same for the holds that they may give this key.
+  uint64_t first_end_on(std::string_view key) const;
   // Whether one of them gives the key a time to live that may have run out already.
   bool has_outlasted_a_hold(std::string_view key, const MemberClocks& clocks) const;
 

@@ -35,6 +35,31 @@ class AtomicHolds : public AtomicStory {
     return end(hers);
   }
 
+  // Nothing is committed in the group of "a" until the trap is released.
+  Trap& hold_entries() {
+    return cluster.intercept([group = cluster.owner_of("a")](const Message& message) {
+      const pb::ReplicaMessage& sent = message.replication();
+      return GroupId{sent.group()} == group && !sent.raft().append().entries().packed().empty();
+    });
+  }
+
+  // What Bob finds, if he asks 60 ms from now, and the entries are committed only later.
+  std::optional<std::string> read_behind(Trap& entries, const std::string& key) {
+    cluster.wait(60ms);
+    const Pending& read = begin_get(bob, key);
+    cluster.wait(20ms);
+    entries.release();
+    return end(read).value;
+  }
+
+  // Returns 40 ms before a hold on "a0" ends.
+  void come_near_an_end() {
+    const Instant ends_at = cluster.now() + 1s;
+    EXPECT_TRUE(run({S::put("a0", "held", 1s), S::put("a9", "sold")}).ok());
+    EXPECT_EQ(get("a9"), "sold");
+    cluster.wait(ends_at - 40ms - cluster.now());
+  }
+
   // What Bob reads of the counter once he has bought the neighbour of Alice's seat. Her steps are
   // logged before both holds end, behind a write to the counter, and are committed only afterwards.
   std::optional<std::string> counter_after_the_end(const std::string& seat, const Steps& steps) {
@@ -43,10 +68,7 @@ class AtomicHolds : public AtomicStory {
     const Instant ends_at = cluster.now() + 1s;
     EXPECT_TRUE(run({S::insert(seat, "alice", 1s), S::insert("m next", "alice", 1s)}).ok());
     cluster.wait(ends_at - 40ms - cluster.now());
-    Trap& entries = cluster.intercept([group = cluster.owner_of("a")](const Message& message) {
-      const pb::ReplicaMessage& sent = message.replication();
-      return GroupId{sent.group()} == group && !sent.raft().append().entries().packed().empty();
-    });
+    Trap& entries = hold_entries();
     begin(alice, {S::add("a sold", 1)});
     const Pending& hers = begin(alice, steps);
     cluster.wait(60ms);
@@ -149,6 +171,34 @@ TEST_F(AtomicHolds, AndForTheWritesAheadOfThat) {
 
 TEST_F(AtomicHolds, AndForAWriteWithinOneGroup) {
   EXPECT_EQ(counter_after_the_end("a seat", {S::add("a sold", 1), S::touch("a seat", {})}), "2");
+}
+
+TEST_F(AtomicHolds, AndForATakeThatReturnsTheHold) {
+  come_near_an_end();
+  Trap& entries = hold_entries();
+  const Pending& hers = begin(alice, &client::Engine::take, "a", "b", TakeOptions{.limit = 2});
+  EXPECT_EQ(read_behind(entries, "a9"), std::nullopt);
+  EXPECT_EQ(end(hers).rows.size(), 2);
+}
+
+TEST_F(AtomicHolds, AndForAClaimThatPassesOverIt) {
+  come_near_an_end();
+  Trap& entries = hold_entries();
+  const Pending& hers = begin(alice, &client::Engine::claim, std::vector<Span>{{"a", 0, 9, 1}}, 1,
+                              "alice", ClaimOptions{});
+  EXPECT_EQ(read_behind(entries, "a1"), "alice");
+  EXPECT_TRUE(end(hers).ok());
+}
+
+TEST_F(AtomicHolds, AndForAWriteWhoseHoldIsStillInTheLog) {
+  ASSERT_TRUE(run({S::put("a sold", "0")}).ok());
+  ASSERT_EQ(get("a sold"), "0");
+  Trap& entries = hold_entries();
+  begin(alice, {S::put("a seat", "alice", 40ms)});
+  cluster.wait(10ms);
+  const Pending& hers = begin(alice, {S::add("a sold", 1), S::touch("a seat", {})});
+  EXPECT_EQ(read_behind(entries, "a sold"), "1");
+  EXPECT_TRUE(end(hers).ok());
 }
 
 class HoldsThatEndInTurn : public AtomicHolds,

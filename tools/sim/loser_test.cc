@@ -111,5 +111,29 @@ TEST_P(Loser, IsNotAnsweredByAHomeThatHearsNoMajority) {
   EXPECT_EQ(result->outcome, Outcome::kNo);
 }
 
+// Clients of releases 0.6.0 and 0.7.0 ask for a no that leaves no record.
+TEST_P(Loser, OfAnOlderClientGetsItsNoFromTheLogToo) {
+  pb::Packet marked;
+  Trap& attempts = cluster.intercept([&, from = alice.host().address()](const Message& message) {
+    if (message.from != from || !is_alices_insert(message)) return false;
+    marked = message.packet;
+    return true;
+  });
+  const auto& result = alice.begin(kTakeSeat);
+  ASSERT_TRUE(cluster.wait_for(attempts));
+  marked.mutable_continuations(0)->mutable_write()->set_may_lose_unlogged(true);
+  Host& home = cluster.home_of("seat").host();
+  home.post([&home, bytes = marked.SerializeAsString()] {
+    home.process().receive(LinkId{~uint64_t{0}}, bytes);
+  });
+  cluster.wait(100ms);
+  ASSERT_TRUE(bob.erase("seat").ok());
+  ASSERT_FALSE(result.has_value());
+  attempts.disarm();
+  ASSERT_TRUE(cluster.wait_for(result));
+  EXPECT_EQ(result->value, "bob");
+  EXPECT_EQ(bob.get("seat").outcome, Outcome::kNo);
+}
+
 }  // namespace
 }  // namespace roamtree::sim

@@ -109,14 +109,13 @@ TEST_P(MovedHold, LosesNothingToWallClocksThatAreALittleWrong) {
   hold();
   ASSERT_EQ(cluster.move({"x", "y"}, target), "");
   EXPECT_LE(earliness_of(cluster, "x hold", ends_at) / 1ms, 0);
-  cluster.wait(distant_end - 3ms - cluster.now());
-  if (alice.insert("x distant", "bob").ok()) {
-    EXPECT_GE(cluster.now(), distant_end);
-    return;
+  for (Instant began = cluster.now(); !alice.insert("x distant", "bob").ok();
+       began = cluster.now()) {
+    // A call that loses is judged by when it began, since its commit may take any time.
+    ASSERT_LT(began, distant_end + 25ms);
+    cluster.wait(distant_end - cluster.now() > 3s ? 100ms : 5ms);
   }
-  // A call is judged by when it began, and its commit may take any time.
-  cluster.wait(distant_end + 25ms - cluster.now());
-  EXPECT_TRUE(alice.insert("x distant", "bob").ok());
+  EXPECT_GE(cluster.now(), distant_end);
 }
 
 // The offer reaches the target's home before any word of the time that it has missed.

@@ -36,18 +36,21 @@ bool AtomicWrites::write(pb::Continuation& continuation, const group::OwnedBranc
 
 bool AtomicWrites::begin_or_log(pb::Continuation& continuation, const group::OwnedBranch& owned,
                                 Instant now) {
-  if (walk::steps_of(continuation).empty()) return writer_.write(continuation, owned, now);
-  if (coordinator_.needs_attempt(continuation)) return coordinator_.begin(continuation, owned, now);
-  const HoldEnds::Doubt doubt = hold_ends_.doubt_about(continuation);
-  if (doubt == HoldEnds::Doubt::kPassing) return false;
-  if (doubt == HoldEnds::Doubt::kRecurring && coordinator_.would_run_steps(continuation)) {
-    return leadership_.group().level() >= kOneInstantForHolds &&
-           coordinator_.begin(continuation, owned, now);
+  if (!walk::steps_of(continuation).empty()) {
+    if (coordinator_.needs_attempt(continuation))
+      return coordinator_.begin(continuation, owned, now);
+    const HoldEnds::Doubt doubt = hold_ends_.doubt_about(continuation);
+    if (doubt == HoldEnds::Doubt::kPassing) return false;
+    if (doubt == HoldEnds::Doubt::kRecurring && coordinator_.would_run_steps(continuation)) {
+      return leadership_.group().level() >= kOneInstantForHolds &&
+             coordinator_.begin(continuation, owned, now);
+    }
   }
+  const uint64_t end_ms = hold_ends_.first_end_under(continuation, writer_.logged());
   const std::deque<LoggedWrites::Entry>& logged = writer_.logged().all();
   const size_t logged_before = logged.size();
   if (!writer_.write(continuation, owned, now)) return false;
-  if (logged.size() > logged_before) hold_ends_.note_logged(logged.back());
+  if (logged.size() > logged_before) hold_ends_.note_logged(logged.back(), end_ms);
   return true;
 }
 

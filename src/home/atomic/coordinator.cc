@@ -181,8 +181,9 @@ void Coordinator::take_answer(uint64_t id, const Part& part, Instant asked_at,
     listed.set_behind_ms(behind_ms);
     std::erase_if(attempt.intents,
                   [&](const Intent& old) { return old.name == part.replaced_intent; });
-    attempt.intents.push_back(
-        {result.intent(), std::move(taken), {asked_at, reply.rows_time_ms()}});
+    attempt.intents.push_back({result.intent(),
+                               std::move(taken),
+                               {asked_at, reply.rows_time_ms(), reply.earlier_rows_time_ms()}});
   }
   attempt.holds_end_at = std::min(attempt.holds_end_at,
                                   stands_until(reply.expiry_ms(), reply.rows_time_ms(), asked_at));
@@ -324,11 +325,10 @@ bool Coordinator::log_decision(Attempt& attempt, const group::OwnedBranch& owned
     give_way(attempt);
     return true;
   }
+  if (passage == PinGate::Passage::kWait) return false;
   const size_t logged_before = writer_.logged().all().size();
-  if (passage == PinGate::Passage::kWait ||
-      !writer_.write(attempt.write, owned, now, serialize(attempt.decision))) {
-    return false;
-  }
+  const uint64_t end_ms = hold_ends_.first_end_under(attempt.write, writer_.logged());
+  if (!writer_.write(attempt.write, owned, now, serialize(attempt.decision))) return false;
   gate_.release(waiter);
   if (writer_.logged().all().size() == logged_before) {
     // The writer has refused it.
@@ -337,7 +337,7 @@ bool Coordinator::log_decision(Attempt& attempt, const group::OwnedBranch& owned
   }
   attempt.is_logged = true;
   if (attempt.runs_own_steps()) {
-    hold_ends_.note_logged(writer_.logged().all().back(), attempt.holds_end_at);
+    hold_ends_.note_logged(writer_.logged().all().back(), end_ms, attempt.holds_end_at);
   }
   if (attempt.met_congestion) writer_.mark_latest_as_congested();
   logged_.emplace_back(writer_.logged().all().back().index, attempt.name.id());

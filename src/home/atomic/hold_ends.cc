@@ -5,8 +5,67 @@
 #include "home/atomic/part_holds.h"
 #include "walk/operation.h"
 #include "walk/steps.h"
+#include "walk/travel.h"
 
 namespace roamtree::home {
+namespace {
+
+// Whether the write does and answers the same, whatever its key holds.
+bool is_blind(const pb::Write& write) {
+  return write.kind() == pb::Write::PUT && !write.has_if_value() && !write.if_present() &&
+         !write.return_previous();
+}
+
+// The first end after the group's time among these keys below a node, in which no hold ends before
+// `earliest_ms`. It may be too early, since only the nodes at the edges of the keys are read.
+uint64_t first_end_below(NodeId id, uint64_t earliest_ms, const KeyRange& keys,
+                         const Leadership& group) {
+  if (earliest_ms == tree::kNoExpiry) return earliest_ms;
+  const tree::Node* node = group.nodes().get(id);
+  if (node == nullptr) return earliest_ms;
+  const size_t begin =
+      node->is_leaf() ? node->lower_bound(keys.low) : node->floor(Position{keys.low}).value_or(0);
+  const size_t end = node->count_below(keys.high);
+  const uint64_t time_ms = group.time_ms();
+  uint64_t first_ms = tree::kNoExpiry;
+  for (size_t index = begin; index < end; index++) {
+    uint64_t end_ms =
+        node->is_leaf() ? node->expiry_at(index) : node->child_summary(index).earliest_expiry;
+    if (node->is_leaf()) {
+      if (tree::has_expired(end_ms, time_ms)) continue;
+    } else if (index == begin || index + 1 == end) {
+      end_ms = first_end_below(node->child_id(index), end_ms, keys, group);
+    }
+    first_ms = tree::earlier_expiry(first_ms, end_ms);
+  }
+  return first_ms;
+}
+
+// The same for all the keys that a travelling write may yet visit in this group.
+uint64_t first_end_ahead(const pb::Continuation& write, const Leadership& leadership) {
+  const group::Group& group = leadership.group();
+  uint64_t first_ms = tree::kNoExpiry;
+  if (group.earliest_expiry_ms() == tree::kNoExpiry && !group.intents().has_pins()) return first_ms;
+  const auto travel = walk::parse_travel(write.write().kind(), write.key(), write.write().value());
+  const KeyRanges ahead = travel ? walk::keys_ahead(*travel) : KeyRanges();
+  if (ahead.empty()) return first_ms;
+  const KeyRange keys{ahead.front().low, ahead.back().high};
+  for (const auto& [low, owned] : group.owned_branches().all()) {
+    const tree::Branch& branch = owned.branch;
+    if (!is_below(low, keys.high)) break;
+    if (!is_below(keys.low, branch.range.high)) continue;
+    first_ms = tree::earlier_expiry(
+        first_ms, first_end_below(branch.root, branch.summary.earliest_expiry, keys, leadership));
+  }
+  // A pin's resolution may be ahead of the write in the log.
+  group.intents().visit_pins(keys.low, keys.high, group::Access::kRead,
+                             [&](const pb::Pin& pin, uint64_t /*arrival*/) {
+                               first_ms = tree::earlier_expiry(first_ms, pin.expiry_ms());
+                             });
+  return first_ms;
+}
+
+}  // namespace
 
 HoldEnds::Doubt HoldEnds::doubt_about(pb::Continuation& write) {
   const group::Group& group = leadership_.group();
@@ -37,14 +96,27 @@ bool HoldEnds::awaits_time(const pb::Continuation& prepare, uint64_t as_of_ms) {
   return true;
 }
 
-void HoldEnds::note_logged(const LoggedWrites::Entry& write, Instant parts_stand_until) {
-  // Steps on one key are like any other write to it: the reads of that key wait for its end.
-  const auto is_other = [&](std::string_view key) { return key != write.continuation.key(); };
-  if (write.continuation.write().kind() == pb::Write::ATOMIC &&
-      !walk::any_key_of(write.continuation, is_other)) {
-    return;
+uint64_t HoldEnds::first_end_under(const pb::Continuation& write,
+                                   const LoggedWrites& others) const {
+  if (is_blind(write.write())) return tree::kNoExpiry;
+  uint64_t first_ms = tree::kNoExpiry;
+  bool has_other_keys = walk::travels(write.write().kind());
+  if (has_other_keys) {
+    first_ms = tree::earlier_expiry(first_end_ahead(write, leadership_), others.earliest_end_ms());
+  } else {
+    walk::any_key_of(write, [&](std::string_view key) {
+      first_ms = tree::earlier_expiry(first_ms, others.first_end_on(key));
+      has_other_keys |= key != write.key();
+      return has_other_keys && !others.has_holds();
+    });
   }
-  const uint64_t end_ms = first_end_ms(write.continuation, leadership_, leadership_.time_ms());
+  // The reads of a single key wait for the end of its hold anyway, once that is in the tree.
+  if (!has_other_keys) return first_ms;
+  return tree::earlier_expiry(first_ms, first_end_ms(write, leadership_, leadership_.time_ms()));
+}
+
+void HoldEnds::note_logged(const LoggedWrites::Entry& write, uint64_t end_ms,
+                           Instant parts_stand_until) {
   Instant at = parts_stand_until;
   if (end_ms != tree::kNoExpiry) {
     at = std::min(at, stands_until(end_ms, expirer_.latest_ms(), write.at));

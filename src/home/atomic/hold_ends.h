@@ -1,4 +1,4 @@
-// Orders a home's writes of several steps against the ends of the holds that they rest on.
+// Orders a home's writes against the ends of the holds that they rest on.
 // part_holds.h has the invariant.
 #pragma once
 
@@ -27,9 +27,13 @@ class HoldEnds {
   // Whether the steps would have to be judged by an earlier time, if they were logged now.
   bool awaits_time(const pb::Continuation& prepare, uint64_t as_of_ms);
 
-  // Call this when a write has been logged that takes effect by being applied. Its holds in other
-  // groups stand until `parts_stand_until`.
-  void note_logged(const LoggedWrites::Entry& write, Instant parts_stand_until = kNever);
+  // No later than the first end of a hold in this group that the write would rest on, if it were
+  // logged now, behind the others. That includes the holds that those will make. Or kNoExpiry.
+  uint64_t first_end_under(const pb::Continuation& write, const LoggedWrites& others) const;
+  // Call this when a write has been logged that takes effect by being applied, with that end. Its
+  // holds in other groups stand until `parts_stand_until`.
+  void note_logged(const LoggedWrites::Entry& write, uint64_t end_ms,
+                   Instant parts_stand_until = kNever);
   // A read that arrives at or after this instant must wait until the instant has moved beyond that.
   // It could otherwise miss a write that took effect before a hold's end, or one ahead of that.
   Instant reads_wait_from() const { return ends_.empty() ? kNever : ends_.front().at; }

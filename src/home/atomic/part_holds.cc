@@ -25,8 +25,34 @@ uint64_t end_of(std::string_view key, const Leadership& part, uint64_t after_ms)
   return row ? row->expiry : tree::kNoExpiry;
 }
 
-uint64_t latest_time_ms(const PartTime& part, Instant now) {
-  return std::min(part.told_ms, kLatestExpiryMs) + (now - part.asked_at) / 1ms + 1;
+// What a part's time is now: by most of its votes, and by the latest.
+struct TimeSpan {
+  uint64_t earliest_ms;
+  uint64_t latest_ms;
+};
+
+TimeSpan span_of(const PartTime& part, Instant now) {
+  const uint64_t since_ms = (now - part.asked_at) / 1ms + 1;
+  const uint64_t told_ms = std::min(part.told_ms, kLatestExpiryMs);
+  const uint64_t earlier_ms = part.earlier_ms != 0 ? std::min(part.earlier_ms, told_ms) : told_ms;
+  return {earlier_ms + since_ms, told_ms + since_ms};
+}
+
+// The same for all the parts whose spans meet this one's, directly or through others.
+TimeSpan shared_span_of(const PartTime& part, std::span<const PartTime> all, Instant now) {
+  TimeSpan shared = span_of(part, now);
+  for (uint64_t reach_ms = 0; reach_ms != shared.latest_ms;) {
+    reach_ms = shared.latest_ms;
+    for (const PartTime& other : all) {
+      // It may have read its time at any instant since it was asked.
+      const bool is_ahead = span_of(other, other.asked_at).earliest_ms > reach_ms + kAgreementMs;
+      if (other.told_ms == 0 || is_ahead) continue;
+      const TimeSpan span = span_of(other, now);
+      shared = {std::max(shared.earliest_ms, span.earliest_ms),
+                std::max(shared.latest_ms, span.latest_ms)};
+    }
+  }
+  return shared;
 }
 
 }  // namespace
@@ -59,13 +85,14 @@ Instant stands_until(uint64_t end_ms, uint64_t time_ms, Instant at) {
 
 uint64_t common_time_ms(const PartTime& part, std::span<const PartTime> all, Instant now) {
   if (part.told_ms == 0) return 0;
-  const uint64_t own_ms = latest_time_ms(part, now);
-  uint64_t common_ms = own_ms;
+  // One part's doubt puts the instant off for all, also for those whose times differ from its own.
+  uint64_t doubt_ms = 0;
   for (const PartTime& other : all) {
-    const bool is_ahead = other.told_ms > own_ms + kAgreementMs;
-    if (!is_ahead) common_ms = std::max(common_ms, latest_time_ms(other, now));
+    if (other.told_ms == 0 || other.earlier_ms == 0) continue;
+    const TimeSpan span = shared_span_of(other, all, now);
+    doubt_ms = std::max(doubt_ms, span.latest_ms - span.earliest_ms);
   }
-  return common_ms;
+  return shared_span_of(part, all, now).earliest_ms + doubt_ms;
 }
 
 int64_t restate_times(const pb::Reply& answer, Duration round_trip, const Leadership& deciding,

@@ -45,10 +45,12 @@ struct PartTime {
   Instant asked_at;
   // No earlier than the time was then. Zero if it did not say.
   uint64_t told_ms = 0;
+  // What the time was if the latest vote is a stray one. Zero if the votes agree.
+  uint64_t earlier_ms = 0;
 };
 
 // The time as of which a part runs its steps again, or zero for its own present. It is no earlier
-// than that part's time is now, and is the same for all parts whose times agree.
+// than that part's time is now, and is the same for all parts whose times may agree.
 uint64_t common_time_ms(const PartTime& part, std::span<const PartTime> all, Instant now);
 
 // Restates the times in a part's result in the time of the deciding group, and returns how far the
