@@ -1,6 +1,6 @@
 # T20: holds keep two faults of 0.7.0 during an upgrade
 
-**Status: open.** Once every server runs the new release at feature level 7, only [T21](T21-an-atomic-sees-holds-half-ended.md) remains. No fix has been tried.
+**Status: open.** Once every server runs the new release at feature level 7, only [T22](T22-an-atomic-sees-holds-half-ended.md) remains. No fix has been tried.
 
 A tester of holds saw each in one run of a cluster that was mixed with 0.7.0.
 

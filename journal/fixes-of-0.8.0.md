@@ -84,7 +84,7 @@ Five more then tried to break the second. The bugs in bold were caused by its fi
 | Tester of | Tried | Found |
 |---|---|---|
 | The gateway | D3, D12, D14, D15 | **D18 to D20**, D21 to D24 |
-| Holds | T4, T7 to T10, T13, T15, U13 | **T16**, T17 to T20 |
+| Holds | T4, T7 to T10, T13, T15, U13 | **T16**, T17 to T20. Their fixer found T22 |
 | Disks | E1, E2, E17, F11, F21 to F24 | **F25**, E22, **a refused delete** (under E1), and a lost identity and an exit (under F22) |
 | Restores | R2, R20, R26, R29 to R33, F6, F7, F9 | R36, **R37**, R38, **R39**, R40 to R42. Their fixer found **R43** and R44 |
 | Members | E7 to E9, E11, E13, E18 to E20, J6, F14 | J9, E30, E31, **F30**, F31 |

@@ -3,7 +3,7 @@
 Trigger:  two servers of three still run 0.7.0. Atomics keep reading holds that have the same end, in several groups.
 Expected: each finds all of them, or none.
 Got:      one finds only some.
-Control:  all three servers have been upgraded. That can still meet T21.
+Control:  all three servers have been upgraded. That can still meet T22.
 Cause:    probably that, below feature level 7, each group judges its holds by its own present.
 """
 import half_ended, rig
