@@ -534,7 +534,13 @@ The first letter of an ID names the part. [The README](../README.md#known-issues
 | [T13](T13-holds-that-end-in-turn-starve-an-atomic.md) | Holds that ended in turn starved an `atomic` |
 | [T14](T14-a-skip-lengthens-a-new-hold.md) | A skip of the home's clock lengthened a new hold |
 | [T15](T15-two-clocks-of-five-beside-two-dead.md) | Two wrong clocks of five ended holds early while two servers were dead |
+| [T16](T16-a-skipping-clock-shows-holds-half-ended.md) | One clock that skipped ahead showed holds half ended |
+| [T17](T17-a-take-returns-an-ended-hold.md) | A `take` returned a hold that had ended while it was saved |
+| [T18](T18-an-atomic-confirms-a-hold-that-ended-in-the-log.md) | An `atomic` confirmed a hold that had ended before it was saved |
+| [T19](T19-holds-made-together-end-apart-after-a-move.md) | Holds that were made together end apart after a move |
+| [T20](T20-holds-keep-old-faults-during-an-upgrade.md) | Holds keep two faults of 0.7.0 during an upgrade |
 | [T21](T21-a-second-move-ended-a-hold-early.md) | A hold that moved twice ended early |
+| [T22](T22-an-atomic-sees-holds-half-ended.md) | An `atomic` sees holds half ended, with no fault |
 | [U1](U1-every-way-of-giving-up.md) | A write whose caller had stopped waiting undid a later sale |
 | [U2](U2-a-repeat-revives-a-cancelled-attempt.md) | A repeat revived a cancelled claim or take |
 | [U3](U3-a-move-forgets-a-cancellation.md) | A move forgot that a claim or a take was cancelled |
