@@ -68,7 +68,9 @@ By the same command and on the same kind of machine, 2c94c12 and 72403aa0 ran in
 | 0.7.0 | 3.4 | 10.7 | 5.8 | 14.6 | 11.3 | 24 |
 | 0.8.0 | 5.5 | 9.8 | 4.5 | 16.0 | 12.0 | 19 |
 
-Nearly all of that is [U13](U13-a-cloned-write-gets-two-answers.md), which was measured by itself. So was [D14](D14-a-pipeline-in-a-cut-undoes-a-sale.md).
+After the last fixes, 76ecae5a ran three times on a busier host. Its writes' p99 was 18.8, 16.0 and 10.7 ms, with waits of 55, 20 and 10 s; 0.7.0 had 6.2, 10.9 and 10.3, with 7, 22 and 43 s. Those runs cannot tell whether the last fixes cost anything more.
+
+Nearly all of the table's difference is [U13](U13-a-cloned-write-gets-two-answers.md), which was measured by itself. So was [D14](D14-a-pipeline-in-a-cut-undoes-a-sale.md).
 With syncs of 1.5 s on one member, [E11](E11-members-never-caught-up.md)'s fix cut its groups' writes to about a fifth. The other entries give their own costs in availability.
 
 Three testers first went through the first batch:
@@ -90,6 +92,10 @@ Five more then tried to break the second. The bugs in bold were caused by its fi
 | Members | E7 to E9, E11, E13, E18 to E20, J6, F14 | J9, E30, E31, **F30**, F31 |
 
 No tester has tried the fixes of those last finds. Nor has one tried D16, D17, V12 to V18, U14, U16, Z5, Z9, Y7, E3 to E6, E10, E12, E14, E21, F5, F10, F19, F20, J7, J8, R28, T14 or T21.
+
+Checkers of the changed tests found these still weaker than before: `MovedHold.LosesNothingToWallClocksThatAreALittleWrong` passes 44 ms of lateness, where it was 30; two `SequencerTest`s pass a write that is held more than once; no test shows that a store's fatal failure is final; and the outside check has fewer short holds, and sums all groups' changes to excuse a lost token.
+
+`test_no_write_is_lost_with_a_log_that_is` once reported a wrong answer. Its own two keys sorted after the benchmark's, and a scan from the third last key met them. The saved data held no other foreign key there. They now sort first.
 
 Seen, and not traced:
 

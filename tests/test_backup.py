@@ -19,6 +19,7 @@ def test_a_backup_moves_rows_and_expiry_times_to_another_cluster(new_cluster, tm
     rows = [(b"row %05d" % n, bytes([n % 256]) * (n % 200)) for n in range(10_000)]
     rows.append((b"\xff" * 1024, bytes(16384)))
     old("load", "-", stdin=lines(rows))
+    put_at = time.monotonic()
     old("put", "long", "v", "--ttl", HOUR_S)
     old("put", "short", "v", "--ttl", 2)
 
@@ -42,6 +43,8 @@ def test_a_backup_moves_rows_and_expiry_times_to_another_cluster(new_cluster, tm
     assert new("ttl", "row 00000").stdout == "never\n"
     time_left = float(new("ttl", "long").stdout)
     assert earliest - time.time() - 0.01 < time_left < HOUR_S
+    # Each cluster's time may be a second off the wall clocks.
+    assert time_left > HOUR_S - (time.monotonic() - put_at) - 2 and end_in(new) > earliest - 2
 
 
 def test_a_restored_hold_that_does_not_move_keeps_its_expiry_time_exactly(new_cluster, tmp_path):

@@ -139,6 +139,7 @@ def test_a_repeat_brings_back_no_deleted_key_though_its_keys_have_moved(halted, 
 
 
 @pytest.mark.parametrize("flags", [[], ["--only-absent"]])
+@pytest.mark.parametrize("halted", [[], ["--only-absent"]], indirect=True)
 def test_a_repeat_leaves_out_the_keys_that_were_restored_ahead_of_it(halted, tmp_path, flags):
     cluster, job = halted
     job.kill()

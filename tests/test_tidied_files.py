@@ -31,13 +31,14 @@ def restart_all(fleet):
 def test_no_write_is_lost_with_a_log_that_is(new_fleet, command):
     fleet = new_fleet()
     with under_load(fleet) as load:
-        fleet("put", "first", "alice", *PATIENTLY)
+        fleet("put", "a-first", "alice", *PATIENTLY)
         on_every_server(fleet, command)
-        fleet("put", "second", "bob", *PATIENTLY)
+        fleet("put", "a-second", "bob", *PATIENTLY)
         load.await_progress()
         fleet("verify", *PATIENTLY)
         restart_all(fleet)
-        assert [fleet("get", key, *PATIENTLY).stdout for key in ("first", "second")] == ["alice\n", "bob\n"]
+        assert fleet("get", "a-first", *PATIENTLY).stdout == "alice\n"
+        assert fleet("get", "a-second", *PATIENTLY).stdout == "bob\n"
     assert not any("damaged" in server.log() for server in fleet.servers)
 
 
