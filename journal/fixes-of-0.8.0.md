@@ -93,7 +93,7 @@ Five more then tried to break the second. The bugs in bold were caused by its fi
 
 No tester has tried the fixes of those last finds. Nor has one tried D16, D17, V12 to V18, U14, U16, Z5, Z9, Y7, E3 to E6, E10, E12, E14, E21, F5, F10, F19, F20, J7, J8, R28, T14 or T21.
 
-Checkers of the changed tests found these still weaker than before: `MovedHold.LosesNothingToWallClocksThatAreALittleWrong` passes 44 ms of lateness, where it was 30; two `SequencerTest`s pass a write that is held more than once; no test shows that a store's fatal failure is final; and the outside check has fewer short holds, and sums all groups' changes to excuse a lost token.
+Checkers of the changed tests found these still weaker than before: no test shows that a store's fatal failure is final; and the outside check has fewer short holds, and sums all groups' changes to excuse a lost token.
 
 `test_no_write_is_lost_with_a_log_that_is` once reported a wrong answer. Its own two keys sorted after the benchmark's, and a scan from the third last key met them. The saved data held no other foreign key there. They now sort first.
 

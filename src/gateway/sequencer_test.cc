@@ -11,6 +11,9 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using enum Call::Kind;
 
+// With a round trip of a millisecond.
+constexpr Duration kOneHold = 9ms;
+
 // Each call has a name, which it carries as its value.
 class SequencerTest : public testing::Test, private Clock {
  protected:
@@ -174,7 +177,7 @@ TEST_F(SequencerTest, AStalledConnectionWritesOnlyKeysThatNobodyElseHasUsedSince
   caller(1).presence.note_reply(time);
   send(1, {kPut, "seat", "held"});
   send(1, {kPut, "aisle", "unused"});
-  wait_out_holds();
+  pass(kOneHold);
   EXPECT_THAT(names(), ElementsAre("unused"));
   EXPECT_EQ(refused, 1);
 }
@@ -318,7 +321,7 @@ TEST_F(SequencerTest, AfterASilenceAWriteToAUsedKeyWaitsForACloseThatMayBeJustBe
   send(2, {kPut, "seat", "stayed"});
   EXPECT_THAT(names(), IsEmpty());
   sequencer.note_departure(caller(1), Departure::kHungUp);
-  wait_out_holds();
+  pass(kOneHold);
   EXPECT_THAT(names(), ElementsAre("stayed"));
 }
 

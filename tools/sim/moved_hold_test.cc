@@ -113,7 +113,10 @@ TEST_P(MovedHold, LosesNothingToWallClocksThatAreALittleWrong) {
        began = cluster.now()) {
     // A call that loses is judged by when it began, since its commit may take any time.
     ASSERT_LT(began, distant_end + 25ms);
-    cluster.wait(distant_end - cluster.now() > 3s ? 100ms : 5ms);
+    const Duration left = distant_end - cluster.now();
+    ASSERT_GE(left, -25ms);
+    const Duration step = left > 3s ? 100ms : 5ms;
+    cluster.wait(left > 0s ? step : left + 25ms);
   }
   EXPECT_GE(cluster.now(), distant_end);
 }
