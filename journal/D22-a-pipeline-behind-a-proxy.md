@@ -13,6 +13,19 @@ The proxy holds the whole pipeline and acknowledges every reply, so the gateway 
 
 Refusing every pipelined write whose key another has used since it arrived would end the first run safely. It would also fail any load beside a reader, which [D20](D20-a-slow-load-is-refused.md) shows to be plain use. Nor would it be enough, since the write may still be in the proxy when the seat is sold.
 
+A second reader found that this proves it only for a write that is still in the proxy. For one that has reached the gateway it shows a price, which is refused loads.
+
+## The refusal was tried
+
+One line in `Presence::judge_write` refused a write if its connection had been busy for a second, and another had used the key since half a second into that. The gateway cannot date each write by its own arrival, since most of a long pipeline waits in sockets and in the proxy.
+
+| | Without it | With it |
+|---|---|---|
+| The script's sales that were undone | 30 of 30 | None |
+| Two `redis-cli --pipe` of the same 20,000 keys, with no proxy and no fault | No error in the 25 s that they were given | One got 1,024 refusals, and stored nothing after them |
+
+So it fails plain use that 0.7.0 allows, for every user, and still misses a client whose timeout is under half a second. It was not kept.
+
 ## What helps
 
 Conditional writes, or a load balancer that forwards packets and does not end the connection itself.

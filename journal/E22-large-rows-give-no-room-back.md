@@ -1,6 +1,13 @@
-# E22: deleting a few large rows gives no room back
+# E22: deleting a few large rows gave no room back
 
-**Status: open.** No fix has been tried.
+**Status: fixed.** A pass of [E17](E17-thinned-leaves-kept-their-room.md)'s repacking begins when the leaves have lost a sixteenth of the group's bytes.
 
-A tester of disks deleted 2% of the rows, which held 44% of the bytes. No room had come back after 130 s, and it did once a few small rows went too.
-[E17](E17-thinned-leaves-kept-their-room.md)'s pass begins only when a sixteenth of the rows have gone, whatever their size. It should count bytes. The script is in tests/open_bugs/E22.
+**Found by** a tester of disks, who deleted 2% of the rows, which held 44% of the bytes. No room had come back after 130 s.
+
+**Cause.** A pass began only when the number of rows had fallen by a sixteenth. That also missed values that were shortened, and erasures that inserts made up for.
+
+**Fix.** Each edit counts the bytes by which it thins leaves (`Edit::thinned_bytes`). The count is no part of the replicated state.
+
+**Cost.** Values that keep changing their length now cause passes, which read two leaves in 32.
+
+**Test.** `LargeRows.FreeTheirPagesAmongManySmallOnes`, for erased and for shortened rows. Its first form had too few rows: a group under 1 MiB is never repacked.

@@ -1,8 +1,8 @@
 # F14: an old group 0 used numbers again, and a damaged identity hid the last server's data
 
-**Status: the first is fixed, and the second in part.**
+**Status: both are fixed.**
 From level 7, a planner that hears of a later directory with other groups logs that group 0 went back, takes that directory, and plans nothing until a rescue.
-A server with no identity and no peer takes the directory from its own checkpoint of group 0.
+A server with no identity takes the copy in its log.
 
 **Found by** reading, in [retiring-groups](retiring-groups.md) and [L17](L17-one-bit-in-the-identity.md).
 
@@ -18,8 +18,8 @@ A server with no identity and no peer takes the directory from its own checkpoin
 
 ## The identity
 
-**Cause.** A directory came only from that file or from a peer. `Gossip::rebuild_identity` now waits 10 s for peers, and then uses the checkpoint, if the log names this server and that cluster. It uses no later entry, which may never have been committed.
+**Cause.** A directory came only from that file or from a peer.
 
-**What is left.** A server that has no checkpoint of group 0 has no other directory. And the IDs of rescues are only in the identity, so one that has been through a rescue could not prove its lineage, and peers that returned would halt for a fork. Both wait, and erase nothing. A third copy of the identity, in the log, would serve both, and was not built.
+**The first fix** took the checkpoint of group 0. That left out a server with no such checkpoint, and one that had been through a rescue, whose ID is only in the identity. It also caused [F30](F30-a-rebuilt-identity-misses-new-groups.md), which tells of the second fix.
 
-**Tests.** `DamagedIdentity.OfTheLastServerIsRebuiltFromItsReplicaOfGroup0`, and `DamagedIdentity.KnownIssueIsRebuiltAfterARescueToo`, which is expected to fail.
+**Tests.** `DamagedIdentity.*`, `DamagedIdentities.AreRestoredWithNoReplicaOfGroup0`.

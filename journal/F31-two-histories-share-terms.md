@@ -1,10 +1,10 @@
 # F31: replicas differ after a start from snapshots of before a growth
 
-**Status: open. The cause is traced, and no fix has been built.**
-A group whose voters have all gone back to snapshots elects a leader in a term that it has used before.
-Raft takes entries of one term and index to be the same, so a replica of the forgotten history passes for one of the new.
-The rescue is not the cause. A fix must change elections or the log's format, which needs a feature level and the model's check.
-The script is in `tests/open_bugs/F31`.
+**Status: fixed.** A group whose voters have gone back to snapshots elects a leader in a term that it has used before.
+So each term now has an ID, the hash of a first entry that holds a random number, and logs match only if their IDs do (`raft/term_history.h`).
+A replica keeps the last entry that it knows to be committed on its disk, and gives it up for no other.
+If its leader lacks that entry, the replica goes to `orphans` and is refilled. With no leader, the group may wait for a rescue.
+It needs no feature level, and costs 9 bytes an append, about 20 a log record, and up to 5 KiB a checkpoint.
 
 **Found by** a tester of founding and members. Three servers went back to snapshots from before a fourth was added, and the fourth kept its disk. After `rescue`, `status` said healthy, but in about half the tries `verify` said that a replica on the fourth differed from its peers.
 
@@ -24,15 +24,38 @@ The script was run on a build that logged the term, index and hash of each entry
 
 So that replica acknowledges entries that it does not hold, and becomes a voter. If it led, it would serve the wrong rows; no run has yet shown such a read.
 
-## A design for the fix
+## Fix
 
-The missing invariant: **one term and index name one entry, even across a start from old disks.**
+The missing invariant: **an entry's name stands for one log, even across a start from old disks.** Each place that took a position for such a name now takes the ID too.
 
-1. After a cold start, the first candidate does not take the next term, but a later one that is drawn as a generation is: above a floor from the time, with a random step. Logs of the two histories then conflict. A term has only 32 bits in an era, so the floor and the step must be sized for that. The exact way is a random number in each term's first entry, which appends and checkpoints carry beside the term, but that changes both formats.
-2. A follower whose *committed* entries conflict with its leader's must move its replica to `orphans`, and be refilled. Today it only refuses such an append. Its rows may be the only copies of sales, so it must not be overwritten by a snapshot either.
-3. So must a replica whose log names it as a voter, when a leader that never had it adds it. After a restart it does not know how much of its log was committed.
+| Place | Without the ID |
+|---|---|
+| Appends, copies, and the entries that come with a snapshot | One history's entries followed the other's |
+| A snapshot for a member that is behind | It overwrote the only copy of the forgotten sales |
+| The log beside a snapshot, at its installation or at a start | The other history's entries stayed after it |
+| A vote | A candidate with a longer log of the other history won |
+| Deleting a former replica, a quarantined one, or one that is in the way | It counted as replaced once the group had got as far |
 
-The test is a story in the simulator with this script's steps, and another in which the fourth starts only after the election.
+The one who would overwrite does the judging, since it has the longer log. So messages carry one entry's name, and the list of terms stays in the checkpoint.
+An offer of a snapshot names the process that it is for, since the next one at that address may have another disk.
+
+An unknown ID contradicts nothing, and older programs skip the data of a leader's first entry. So the check also works in a cluster that is held at level 7, or whose restored directory is of that level.
+
+**Cost in availability.** If all members restart with disks of two histories, and most would have to copy from the other history, the group now waits for `rescue`. It used to serve a mixture.
+
+## Tests
+
+`ForkedGroup.*` returns a shorter or a longer forgotten history to a group with or without a leader, with and without checkpoints. `ForkedByGrowth.*` has the tester's steps, with one or two newcomers that start early or late. `TermHistory.*` covers the log.
+The tester's script found no replicas that differ in 18 tries.
+
+The first version left the committed entry out of requests for a copy, and the story with no leader caught a snapshot that overwrote two replicas.
+
+## What it does not do
+
+- The group that went back carries on, and a rescue does not put the orphan's newer rows into it.
+- A replica is overwritten, and not kept, if the leader's checkpoint no longer remembers its term, or if only entries differ whose commit it had not yet recorded. The replicas agree all the same.
+- A term that began before an older program's checkpoint has no ID there. Nor is a copy of a running leader, with its memory, told from the original.
+- The model in `tools/model` has no term IDs. Within its limits on old disks no group forks.
 
 ## Smaller changes that would not do
 
@@ -41,3 +64,4 @@ These were judged by reading.
 - **Take the term from any question, or wait for the members in the newest directory.** Either only narrows the race: the fourth may be down until after the election ([F10](F10-disks-of-different-ages-and-unnamed-stores.md)).
 - **Compare the data in `merge`.** The histories may part below the follower's checkpoint, as they did here, or the leader may begin to send after the entries that differ.
 - **Let `rescue` begin a new era in every group.** The leader can add the fourth before any rescue.
+- **Skip a random number of terms after a cold start.** An era has room for only 2^31, and a leader could not tell a compacted prefix of its own log from another history.

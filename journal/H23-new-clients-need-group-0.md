@@ -15,7 +15,7 @@ Even without a restart a copy may be missing, or name a group that has given the
 
 Saving the copies would not mend the old ones, and a recovering member of group 0 has only its checkpoint. But every group knows its own keys.
 
-After two fetches of the top branch in a row have failed, or have brought a copy that its server could not check, the client's [`Locator`](../src/client/locator.h) asks eight servers every 250 ms, or an eighth of a large cluster.
+After two fetches of the top branch in a row have failed, or have brought a copy that its server could not check, the client's [`Locator`](../src/routing/locator.h) asks eight servers every 250 ms, or an eighth of a large cluster.
 Any replica that holds the key answers with its route, which is a hint like any other. A client with the `ship` policy does so [when its calls fail](H24-ship-policy-and-a-cut-link.md).
 
 ## Cost

@@ -18,7 +18,7 @@ Without a meta page nothing said which pages were in use. Without the record not
   This is also done if only the newer meta page is lost, which used to cost a checkpoint.
 - If a node is lost too, nothing can confirm it. The newest guess that holds no two versions of a node is then used. Its rows are kept, and the command names all of them as `STALE` unless a better copy is as far on.
 
-If both copies of the record are damaged, that copy still goes back to the checkpoint before, and the command says so. The group's state is then on that disk no longer.
+If both copies of the record are damaged, that copy still goes back to the checkpoint before, and the command says so. The group's state is then on that disk no longer. Since [F55](F55-leaves-without-their-record.md) its leaves can still mend other copies.
 
 At first a store of a newer format whose spare did not match was taken for damaged. `test_a_newer_disk_format_is_refused_and_not_taken_for_damage` caught that. The first copy's format is now looked at before the spare.
 

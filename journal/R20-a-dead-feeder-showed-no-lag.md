@@ -13,5 +13,5 @@ The age of the last instant counts only the marks that a backup has asked for.
 
 - **Found by** a reader of the journal.
 - **Cause.** Group 0 kept one time for all marks.
-- **Fix.** From level 7 a watch says that it is one, and group 0 keeps the time of the last other mark. The flag is the watch's, so that a follower of 0.7.0 raises no false alert. A watch of 0.7.0 therefore still counts.
+- **Fix.** From level 7 a watch says that it is one, and group 0 keeps the time of the last other mark. The flag is the watch's, so that a follower of 0.7.0 raises no false alert. A watch of 0.7.0 therefore still counted, until [R45](R45-an-old-watch-hid-a-dead-follower.md).
 - **Test.** `MarkStory.AWatchsMarkDoesNotRenewTheLastInstantOfABackup`.

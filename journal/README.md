@@ -139,7 +139,11 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [measuring-builds](measuring-builds.md) | One script that compares builds, and tests that count packets |
 | [ci](ci.md) | Where the time of the full tests goes |
 | [the-checker-gives-up-on-overwritten-holds](the-checker-gives-up-on-overwritten-holds.md) | A seed that got no verdict |
+| [the-checker-ran-out-of-time-on-unknown-writes](the-checker-ran-out-of-time-on-unknown-writes.md) | The simulator now tells its checker which unknown writes took effect |
+| [a-third-failure-among-five-replicas](a-third-failure-among-five-replicas.md) | A seed whose faults went beyond the promise |
 | [eased-tests](eased-tests.md) | Checks that were loosened, and are strict again |
+| [contradictions](contradictions.md) | Where the documents disagreed, and what became of each |
+| [tests-for-five-earlier-fixes](tests-for-five-earlier-fixes.md) | Fixes that had no test |
 | [layout](layout.md) | The folders and their names, and a table from the old names to the new |
 | [simulator](simulator.md) | Whole clusters from a seed |
 | [simulated-costs](simulated-costs.md) | Giving the simulator cores and prices, running it at a scale, and what it predicts |
@@ -190,6 +194,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [installing-the-client](installing-the-client.md) | Installing the client alone |
 | [roles-for-a-prefix](roles-for-a-prefix.md) | Roles for a prefix |
 | [seeds-of-0.7.0](seeds-of-0.7.0.md) | The seeds of 0.7.0, and the size of the code for time |
+| [seeds-of-0.9.0](seeds-of-0.9.0.md) | The five of 10,000 new seeds that failed on 0.9.0 |
 | [the-last-millions](the-last-millions.md) | What sets the tail between 3M and 6M |
 | [watchers-catch-up](watchers-catch-up.md) | Four ways in which a watch was late, or ended early |
 
@@ -312,7 +317,7 @@ The bugs known at commit 2d7bd97, and those found since. L is lost data or a wro
 | [a-drained-server-comes-back](a-drained-server-comes-back.md) | A drained server that started again was given replicas | Fixed |
 | [a-far-member-makes-no-majority](a-far-member-makes-no-majority.md) | With one member over 270 ms away, one death stopped every key | **Partly fixed** |
 | [a-full-disk-holds-an-upgrade-back](a-full-disk-holds-an-upgrade-back.md) | One full disk kept groups at the old feature level, and moving keys were not served | Fixed |
-| [a-grown-round-trip-looks-like-a-queue](a-grown-round-trip-looks-like-a-queue.md) | After a server's round trip grew, an idle cluster refused reads as overloaded | **Open** |
+| [a-grown-round-trip-looks-like-a-queue](a-grown-round-trip-looks-like-a-queue.md) | After a server's round trip grew, an idle cluster refused reads as overloaded | **Partly fixed** |
 | [a-hung-sender-keeps-a-copy-waiting](a-hung-sender-keeps-a-copy-waiting.md) | A server whose disk hung while it sent a copy kept the group from committing for good | Fixed |
 | [a-kill-loses-the-restart-token](a-kill-loses-the-restart-token.md) | A kill under writes sometimes lost the restart token, and the group then waited for a dead server | Fixed |
 | [a-lookup-breaks-the-next](a-lookup-breaks-the-next.md) | With DNS names, a cluster never healed after a cut, and a client's program lost its own DNS | Fixed |
@@ -375,7 +380,7 @@ The bugs known at commit 2d7bd97, and those found since. L is lost data or a wro
 | [P11](P11-down-on-a-copy.md) | `down` on a copy of a directory stopped the original's servers | Fixed |
 | [P12](P12-full-standard-error.md) | The command aborted if its standard error was full or closed | Fixed |
 | [a-failed-scan-stalls-a-php-pipeline](a-failed-scan-stalls-a-php-pipeline.md) | A phpredis pipeline with a failed raw scan waits out its timeout | **Open** |
-| [a-far-client-never-connects](a-far-client-never-connects.md) | Without TLS, a client with a round trip of over 500 ms could never connect | **Partly fixed** |
+| [a-far-client-never-connects](a-far-client-never-connects.md) | Without TLS, a client with a round trip of over 500 ms could never connect | Fixed |
 | [a-new-client-ends-the-allowance](a-new-client-ends-the-allowance.md) | With TLS, a client that was made during a jump of the clock cut off the others of its process | Fixed |
 | [ctrl-c-loses-other-calls-results](ctrl-c-loses-other-calls-results.md) | With asyncio, Ctrl-C could leave other calls waiting for ever | Fixed |
 | [scans-fail-on-a-lossy-link](scans-fail-on-a-lossy-link.md) | Over a narrow link that drops packets, scans and backups were refused | **Partly fixed** |
@@ -388,7 +393,7 @@ The bugs known at commit 2d7bd97, and those found since. L is lost data or a wro
 
 ## Bugs of 0.7.0
 
-The first letter of an ID names the part. [The README](../README.md#known-issues) lists those that are still open, and [fixes-of-0.8.0](fixes-of-0.8.0.md) has the costs, and the attempts to break the fixes.
+The first letter of an ID names the part. [The README](../README.md#known-issues) lists those that are still open, and [fixes-of-0.8.0](fixes-of-0.8.0.md) and [fixes-of-0.9.0](fixes-of-0.9.0.md) have the costs, and the attempts to break the fixes.
 
 | Bug | |
 |---|---|
@@ -415,6 +420,22 @@ The first letter of an ID names the part. [The README](../README.md#known-issues
 | [D22](D22-a-pipeline-behind-a-proxy.md) | Behind a proxy, a given-up pipeline undoes sales |
 | [D23](D23-a-throttled-gateway-undoes-a-sale.md) | A gateway that lost its CPU took a burst for ended |
 | [D24](D24-a-short-pause-over-tls.md) | Over TLS, a briefly paused gateway undid a sale |
+| [D25](D25-a-running-write-overtakes-a-sale.md) | A given-up write that was already running overtook later commands |
+| [D26](D26-a-hot-key-queued-for-good.md) | A hot key at a gateway fell to one write for each commit |
+| [D27](D27-a-write-that-began-late.md) | A write that began late, with no reply in between, undid a sale |
+| [D28](D28-a-write-that-came-in-a-pause.md) | After a pause, a gateway ran a given-up write behind the sale that came seconds later |
+| [D29](D29-a-hot-key-after-a-fail-over.md) | A hot key never recovered from a fail-over, if its clients' timeout was short |
+| [D30](D30-a-short-scan-waits-for-a-far-write.md) | At a gateway, a short scan waits for a write far beyond its rows |
+| [D31](D31-a-call-outlasts-its-timeout.md) | A call that waits for a long DEL outlasts its timeout |
+| [D32](D32-a-reset-passes-for-an-acknowledgement.md) | The reset that ended a cut passed for an acknowledgement |
+| [D33](D33-a-cut-in-a-handshake.md) | A cut that began as a client connected let its given-up write undo a sale |
+| [D34](D34-a-held-write-had-no-place.md) | A far client's write had no place while it was held, and undid a sale |
+| [D35](D35-old-input-passed-for-evidence.md) | A pipeline that came in a pause undid a sale that came seconds later |
+| [D36](D36-a-close-that-is-lost-again.md) | A given-up write arrives without its close, and undoes a sale |
+| [D37](D37-a-write-queued-behind-a-held-sale.md) | A given-up write queued behind a sale that was held, and undid it |
+| [D38](D38-a-hot-key-far-from-its-home.md) | Over a long round trip, a gateway refuses most pipelined writes to a hot key |
+| [D39](D39-pipelines-that-gather-in-a-pause.md) | After a pause, a gateway refuses most pipelines that came in several packets to one key |
+| [D40](D40-sets-between-waiting-dels.md) | A hot key queues if its `SET`s alternate with `DEL`s that wait for the budget of rows |
 | [E1](E1-retry-records-used-up-the-reserve.md) | Losing inserts used up the reserve of every disk, and deletes stopped |
 | [E2](E2-a-full-server-stayed-full.md) | A server that had filled up stayed full after every row was deleted |
 | [E3](E3-an-old-store-had-the-room.md) | A replica was never replaced, since its old store had the room |
@@ -431,6 +452,7 @@ The first letter of an ID names the part. [The README](../README.md#known-issues
 | [E14](E14-a-drain-beside-a-follower.md) | `drain` gave up beside a follower |
 | [E15](E15-members.md) | The waits of members that are left |
 | [E16](E16-a-certificate-only-for-servers.md) | A certificate that was only for servers was blamed on its authority |
+| [E16](E16-wrong-causes.md) | `status` and refusals named a wrong cause, or none |
 | [E17](E17-thinned-leaves-kept-their-room.md) | Deleting two rows of every five gave no room back |
 | [E18](E18-drained-while-stopped.md) | A server that was drained while stopped took replicas again |
 | [E19](E19-draining-a-dead-server.md) | Draining a dead server removed it, and said bad input |
@@ -439,6 +461,25 @@ The first letter of an ID names the part. [The README](../README.md#known-issues
 | [E22](E22-large-rows-give-no-room-back.md) | Deleting a few large rows gives no room back |
 | [E30](E30-going-to-three-keeps-a-hung-disk.md) | Going to three replicas keeps a hung disk |
 | [E31](E31-a-drain-beside-a-hung-disk.md) | A drain beside a hung disk stops its repair |
+| [E32](E32-four-voters-beside-a-hung-disk.md) | `replicas 5` beside a hung disk left four voters for good |
+| [E33](E33-a-zone-stayed-crowded.md) | A zone stayed crowded after a hung disk had recovered |
+| [E34](E34-a-drain-waited-for-a-probation.md) | A drain stood still after another disk had hung and recovered |
+| [E35](E35-a-home-with-a-new-clock-never-shed-an-anchor.md) | A group stayed at four voters, since its home never shed an anchor |
+| [E36](E36-verify-took-a-crowded-zone-for-damage.md) | `verify` took a crowded zone for a lack of sound replicas |
+| [E37](E37-a-pause-leaves-four-voters.md) | A voter's pause leaves a growing group at four voters |
+| [E38](E38-a-restart-put-off-a-demotion.md) | A restart or a hung disk put off the demotion of a dead member |
+| [E39](E39-homes-waited-for-each-other-on-full-disks.md) | After a restart on full disks, homes waited for each other |
+| [E40](E40-full-logs-were-blamed-on-the-network.md) | A group that had no room to elect a leader blamed the network |
+| [E41](E41-stores-on-another-file-system.md) | With `nodes` on another file system, one damaged store stops its server |
+| [E42](E42-a-cache-miss-drops-a-question.md) | A cache miss drops a question about a retired group's keys |
+| [E43](E43-verify-outlasts-its-timeout.md) | Verify can outlast its timeout |
+| [E44](E44-a-full-log-keeps-its-room.md) | A server stayed short of room after the rows were deleted |
+| [E45](E45-tidying-took-the-room-for-the-log.md) | A job that deletes old or empty files took the room that the log holds |
+| [E46](E46-a-full-disk-under-the-log-alone.md) | A full disk under the log alone was never seen |
+| [E47](E47-empty-folders-before-init.md) | A job that deletes empty folders, before `init`, stopped all writes |
+| [E48](E48-a-job-by-access-time.md) | A job that goes by the time of the last read stops writes on a linked log |
+| [E49](E49-atomics-need-group-0.md) | Atomics and pins needed group 0 |
+| [E50](E50-a-home-cut-from-a-whole-group.md) | A home that is cut from a whole group refuses atomics with it |
 | [F1](F1-a-sound-replica.md) | Rows were lost though `healthy`, `safe_to_stop` and `verify` passed after each disk |
 | [F2](F2-the-last-copy-was-deleted.md) | A server deleted the last copy of a group |
 | [F3](F3-a-salvage-replays-before-it-mends.md) | A salvage replays before it mends |
@@ -466,6 +507,28 @@ The first letter of an ID names the part. [The README](../README.md#known-issues
 | [F25](F25-a-store-was-given-up-for-a-bad-copy.md) | A deleted store was given up for a copy that was short or empty |
 | [F30](F30-a-rebuilt-identity-misses-new-groups.md) | A rescue after a rebuilt identity drops the newest groups |
 | [F31](F31-two-histories-share-terms.md) | Replicas differ after a start from snapshots of before a growth |
+| [F32](F32-a-rescue-missed-set-aside-replicas.md) | A rescue emptied ranges that set-aside replicas held |
+| [F36](F36-sound-before-the-end-of-a-refill.md) | A replica was sound before it had stored the entries that followed its snapshot |
+| [F37](F37-a-fork-stops-elections-and-rescue-refuses.md) | A fork stopped all elections, and `rescue` refused |
+| [F38](F38-status-on-a-fork-names-no-server.md) | `status` on a fork named no server |
+| [F40](F40-a-deleted-data-directory.md) | A clean stop destroyed a data directory that had been deleted |
+| [F41](F41-a-failed-meta-page-spoilt-its-store.md) | One failed write made a sound node store count as damaged |
+| [F42](F42-waiting-holds-used-up-a-full-disk.md) | Holds that only waited used up the room that a full disk keeps for reads |
+| [F43](F43-identity-files-that-were-cut-short.md) | Identity files that were cut short were not put back |
+| [F44](F44-old-leaves-beside-lost-ones.md) | A rescue keeps an old leaf of a copy that has also lost one |
+| [F45](F45-a-moved-directory-was-made-again.md) | Sales were confirmed in a directory that had been moved away |
+| [F46](F46-a-linked-directory-was-not-put-back.md) | A deleted directory was not put back if `--dir` was a link to it |
+| [F47](F47-old-identity-files-hid-new-groups.md) | Old identity files hid newer groups from a rescue |
+| [F48](F48-a-fork-of-an-older-release-is-not-found.md) | A fork that an older release wrote is not found |
+| [F49](F49-an-interrupted-write-dropped-a-checkpoint.md) | An interrupted write of a meta page dropped a checkpoint |
+| [F50](F50-a-rescue-that-was-cut-short-named-no-doubtful-key.md) | A rescue that was cut short named no doubtful key |
+| [F51](F51-an-old-logged-identity-hid-a-checkpoint.md) | An old copy of the identity in the log hid a newer checkpoint |
+| [F55](F55-leaves-without-their-record.md) | A rescue gave up a leaf that was whole in a checkpoint with no record |
+| [F56](F56-rescues-from-disks-of-mixed-ages.md) | Older rows and repeated retries after a rescue from disks of mixed ages |
+| [F59](F59-sales-went-on-beside-a-moved-or-unmounted-log.md) | Sales went on beside a log that had been moved or unmounted |
+| [F60](F60-a-link-in-the-middle-hid-a-deletion.md) | A deleted log was not put back behind a link in the middle of its path |
+| [F61](F61-a-cleaner-of-old-files-stopped-all-writes.md) | A job that deletes old files stopped all writes |
+| [F62](F62-a-rescue-skipped-the-orphans.md) | A rescue sometimes skipped the orphans |
 | [J1](J1-a-lost-address-draws-in-a-new-cluster.md) | A new cluster on a lost machine's address merged into the old one |
 | [J2](J2-an-address-is-no-identity.md) | Whichever cluster answered first was taken |
 | [J3](J3-silence-was-taken-for-no-cluster.md) | `status` advised `init` in an outage, and that founded a second cluster |
@@ -475,6 +538,7 @@ The first letter of an ID names the part. [The README](../README.md#known-issues
 | [J7](J7-empty-disks-founded-later-groups-again.md) | Empty disks founded later groups again, and overwrote the right ones |
 | [J8](J8-a-cluster-of-level-6-was-founded-again.md) | A cluster that was made at feature level 6 was founded again by empty disks |
 | [J9](J9-init-through-one-name.md) | `init` through one name founded a second cluster |
+| [J10](J10-one-family-excused-the-other.md) | Hosts of one address family excused the silent hosts of the other |
 | [R1](R1-a-feeder-undid-a-takeover.md) | A feeder erased the sales made after a takeover |
 | [R2](R2-a-standby-took-a-sale.md) | A standby confirmed a sale, and lost it |
 | [R3](R3-a-feeder-ignored-its-range.md) | A feeder ignored its wider range |
@@ -519,6 +583,8 @@ The first letter of an ID names the part. [The README](../README.md#known-issues
 | [R42](R42-a-rescue-by-the-old-command.md) | A retry ran again after a rescue by the command of 0.7.0 |
 | [R43](R43-a-repeat-skipped-rows-that-nobody-stored.md) | A repeat skipped rows that nobody had stored |
 | [R44](R44-a-retry-ran-again-on-an-old-copy.md) | A retry ran again if the last copy was over ten minutes old |
+| [R45](R45-an-old-watch-hid-a-dead-follower.md) | A watch of 0.7.0 hid a dead follower |
+| [R47](R47-a-planned-switch-at-level-6.md) | A planned switch lost sales at feature level 6 |
 | [T1](T1-an-ended-hold-is-confirmed.md) | A hold that had ended was made permanent while others moved in |
 | [T2](T2-one-clock-that-skips-ends-holds.md) | One monotonic clock that skipped ahead ended holds early |
 | [T3](T3-a-slow-wall-clock-lengthens-holds.md) | One slow wall clock lengthened holds at every move |
@@ -541,6 +607,12 @@ The first letter of an ID names the part. [The README](../README.md#known-issues
 | [T20](T20-holds-keep-old-faults-during-an-upgrade.md) | Holds keep two faults of 0.7.0 during an upgrade |
 | [T21](T21-a-second-move-ended-a-hold-early.md) | A hold that moved twice ended early |
 | [T22](T22-an-atomic-sees-holds-half-ended.md) | An `atomic` sees holds half ended, with no fault |
+| [T23](T23-a-skip-in-a-round-trip-lengthens-a-hold.md) | A skip of the home's clock during a call lengthened its hold |
+| [T24](T24-a-take-is-overtaken-after-its-holds-end.md) | A `take` returned a hold beside a row that was put after the hold's end |
+| [T25](T25-a-relabelling-joins-unrelated-holds.md) | After a relabelling, unrelated holds were taken to have been made together |
+| [T26](T26-an-upgrade-starves-an-atomic.md) | During an upgrade from 0.7.0, holds that ended in turn starved an `atomic` |
+| [T27](T27-a-rival-hides-an-ended-hold.md) | Holds were seen half ended once a rival had taken a freed seat |
+| [T28](T28-a-second-run-times-out.md) | The second run of an `atomic` was refused before its instant had come |
 | [U1](U1-every-way-of-giving-up.md) | A write whose caller had stopped waiting undid a later sale |
 | [U2](U2-a-repeat-revives-a-cancelled-attempt.md) | A repeat revived a cancelled claim or take |
 | [U3](U3-a-move-forgets-a-cancellation.md) | A move forgot that a claim or a take was cancelled |
@@ -580,11 +652,15 @@ The first letter of an ID names the part. [The README](../README.md#known-issues
 | [Y5](Y5-files-that-were-never-synced.md) | A power cut undid the files of `certs` and `up` |
 | [Y6](Y6-certs-at-once.md) | `certs` commands that ran at once made credentials of different authorities |
 | [Y7](Y7-up-remembers-a-refused-flag.md) | A flag that `up` had refused stopped every later start |
+| [Y8](Y8-a-command-without-its-cluster.md) | The guide's `--new-standby` named no cluster |
+| [Y9](Y9-a-recipe-dropped-an-exit-code.md) | The planned switch dropped the follower's exit code |
+| [Y10](Y10-a-drained-server-was-catching-up.md) | `status` said that a drained server was catching up |
 | [Z1](Z1-a-token-tells-of-others-values.md) | An edited token confirmed guesses at other teams' values |
 | [Z2](Z2-a-prefix-in-brackets.md) | `certs --write '[a,b]'` granted the prefixes `a` and `b` |
 | [Z3](Z3-a-forged-fingerprint.md) | A forged fingerprint got another's recorded result |
 | [Z4](Z4-boundaries-are-others-keys.md) | A holder of prefixes saw boundaries that are others' keys |
 | [Z5](Z5-a-read-only-prepare.md) | A read-only `prepare` was called an outage |
+| [Z6](Z6-links-outgrow-the-budget.md) | What links hold could take a server past its memory |
 | [Z7](Z7-a-server-ignores-its-credentials.md) | `roamtree --credentials DIR serve` served without TLS |
 | [Z8](Z8-the-log-of-refusals-names-nobody.md) | Some refusals were logged with no role or name |
 | [Z9](Z9-up-ignores-credentials.md) | `roamtree --credentials DIR up` served without TLS |

@@ -21,4 +21,4 @@ To judge whether a vote has strayed, none is advanced by more than the youngest 
 ## Cost, and what is left
 
 A hold that has waited for something else may also wait for a heartbeat, if none has come for 140 ms.
-By reading, a skip *during* the confirming round trip looks like a slow packet, and is still believed.
+A skip *during* the confirming round trip is [T23](T23-a-skip-in-a-round-trip-lengthens-a-hold.md).

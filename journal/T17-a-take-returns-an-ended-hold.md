@@ -24,6 +24,6 @@ The group's first end would be simpler to find, but would hold reads up behind e
 
 Such a write descends the tree twice more where there are holds. If one among its keys is in its last 600 ms, the group's reads wait for its commit. This has not been measured.
 
-## Not tried
+## What followed
 
-A write without steps waits for the group's time to reach its arrival, not its logging. A hold may end between the two.
+A write without steps waits for the group's time to reach its arrival, not its logging. A hold may end between the two, which is [T24](T24-a-take-is-overtaken-after-its-holds-end.md).

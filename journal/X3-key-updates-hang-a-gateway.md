@@ -32,7 +32,7 @@ Both are in `test_strangers.py`.
 - `test_a_key_may_be_changed_but_not_without_end`, at each port: a request after two key updates is answered, and one after 2,000 is not. Without the fix all three ports worked through them and answered.
 - `test_a_gateway_serves_its_clients_before_it_reads_all_that_strangers_sent`. Without the fix, 102,400 commands of strangers ran before a client's one.
 
-The original reproduction, with 800,000 key updates, now passes. The bound on unread alerts has no test.
+The original reproduction, with 800,000 key updates, now passes. `Stream.BreaksWhenAlertsPileUpUnsent` tests the bound on unread alerts.
 
 ## Attempt to break it
 

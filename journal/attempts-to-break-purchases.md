@@ -61,4 +61,4 @@ A resolution must be logged, so its pin stays. That costs time and no answer, an
 Suspicions that reading ended: a waiting read takes its `pins_seen` to another home (`Home::take` clears it); a slice brings a pin that such a read ignores (adopted pins count as the oldest);
 a RESOLVE is refused on a nearly full disk, or for want of room for intents (its steps store nothing); a fetched leaf ignores pins (it does, but the `fetch` policy reads leaves through checks).
 
-Not tried: `claim`, `take` and `delete-range` through a relay; a `take`'s memory; more than a handful of groups.
+Not tried: `claim`, `take` and `delete-range` through a relay; a `take`'s memory on real servers; more than a handful of groups. The stories `LongResults.*` count the takes and attempts that a home admits.

@@ -216,8 +216,7 @@ on it was ruled out. (`ALateRefusalOrALinkThatNeverConnected...`)
 (`OnlyServersClocksCount`)
 
 **A scan's calls could nest thousands deep,** across empty branches whose homes share a server. Entering
-a branch now costs 4 KiB of the scan's window, which allows 64. This one was not reproduced, and has
-no test.
+a branch now costs 4 KiB of the scan's window, which allows 64. (`AScanEntersOnlySoManyEmptyBranchesAtOnce`)
 
 ## A machine with a wrong clock could not write with the command
 

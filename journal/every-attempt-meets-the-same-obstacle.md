@@ -25,3 +25,4 @@ For the first seed we blamed the second level of the top branch, thinking that e
 
 A cancellation already has room beyond the table's limit, and that room must be bounded. Without one, the write in doubt could run once there is room, after the read. So the read must wait.
 Barring the write's date would need no room, but would refuse other callers' writes of that date, and more as barred dates are merged. Keeping such cancellations among the sessions would only move the bound. Neither was built.
+Either would change what replicas apply, and so needs a feature level. `RetryRecordsTest.ACancellationFitsHoweverManyCameBeforeIt` shows the refusal, as an expected failure (U12).

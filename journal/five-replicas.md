@@ -78,3 +78,7 @@ Each new rule of recovery, demotion and time was taken out, and so was the wait 
 
 One of the first 800 seeds was *undecided*: a load overlapped a `delete-range` of 400 keys, and the checker gave up. Without the 16 loaded rows that nobody saw, it found an order in 0.09 s.
 Two of the simulator's first failures were its own. Its operator vouched for a disk after 2 to 3 s, before a demotion could end the wait, so `five-pairs` now has no operator at all. And the 5 s after a zone's loss were held against timers three times as slow as the usual ones.
+
+## The two wide scopes
+
+`TwoEmptyDisksDuringTwoDemotions` and `TwoEmptyDisksAfterAPromotionWasAbandoned` had been narrowed for their time. At their full width they finish, and find nothing: 59,399,575 states in 3 minutes, and 76,112,815 in 4. They have that width again.

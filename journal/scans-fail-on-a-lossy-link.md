@@ -30,3 +30,8 @@ Twelve dumps of 3 MB ran over a narrow link while one server was paused at a ran
 ## Known issue
 
 On a narrow link that often stands still for over 200 ms before an answer begins, as behind a proxy that passes data in bursts, a scan, dump or backup asks again needlessly, and may be refused as unavailable though the cluster is healthy. No answer is wrong. Give it a longer `--timeout`, or run it nearer to the servers.
+
+## An attempt that was undone (U12)
+
+A failed server silences only itself, and a link that stands still silences all. So a scan was repeated only while the client heard some server, which it found out with directory queries; and after a needless repeat it waited as long as that answer had taken.
+The case `[before it too]` then passed, in 16 s. But seed 24 of `passing-faults` failed, with a watch's token that ended early, and passed with that rule switched off. It has not been traced.

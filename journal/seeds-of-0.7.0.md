@@ -44,3 +44,16 @@ The first three pairs are gone. `steady_clock`, `votes`, `anchoring`, `timekeepe
 
 A test compared expiry times exactly after a restore, and failed under the thread sanitizer. A load stores them exactly. But the cluster then spreads the rows, and without synchronised clocks a hold gains its move's delay, which shows beyond 50 ms.
 That was found by reading. To hide any delay, a group would have to make all its holds wait as long. So tests now compare exactly where nothing moves, and elsewhere within what [the manual](../docs/time.md) allows.
+
+## Replayed later
+
+The first six still fail on a build of 3093864b. That build was then changed only from the moment of the failure on, so that each run kept its course.
+
+| Seed | Finding |
+|---|---|
+| 41200250 | Its history was saved before the check. Release 0.8.0's checker judges it in 4 s: 9,042 calls, and **every promise holds** |
+| 41401148 | It fails with twice the time, and passes with 98621e5b's fixed interval for a mark's messages. So that was its cause |
+| 41101857, 41301646, 41401264 | Each passes, with every change right, when it is given twice the time. So the watcher or backup was slow, and missed nothing |
+| 41001938 | The same with eleven times the time. Neither that interval nor V10's longer poll helps. Its refusals were for an unavailable home |
+
+Why those four were slow was not found. 66bace97 mended a watcher that got one answer for each call, which would fit. 43000291 was of an unknown commit, and was not replayed.

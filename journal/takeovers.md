@@ -71,3 +71,8 @@ The quick hand-back from a relay was taken out again. With it five stories faile
 
 `Takeover.IsNotBegunAgainForPausesThatWereTooShortForIt` failed for 1 seed of 24. Only the follower that had found the leader stalled became lenient. The other forgot the leader as soon as it was replaced, and began the next needless takeover.
 Keeping the watch of a leader that had been probed did not help, since that follower had grown more patient, and had sent no probe. Nor did going by its own patience. Now a leader that is replaced after 15 ms of silence counts as stalled at every follower.
+
+## A story that cut too soon
+
+`Takeover.IsRefusedToAFollowerThatAloneHasLostTheHome` saw no stall at all with 8 of 24 seeds, and so failed its own precondition. Its second cut came 100 ms after the load had resumed, which is just what a beat needs to become steady.
+More cuts in other orders did not help. It now sells for 500 ms before each cut, as its set-up does before the first, and those eight seeds pass. Its assertions are unchanged.

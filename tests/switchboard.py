@@ -30,6 +30,7 @@ class Switchboard:
         self._rates = {}
         self._busy_until = {}
         self._stalls = {}
+        self._delays = {}
         self._routes = {}
         self._listeners = []
         self._connections = []
@@ -67,6 +68,10 @@ class Switchboard:
         """Stops in the middle of each large piece that a machine receives, as after a loss."""
         self._stalls = {**self._stalls, machine: seconds}
 
+    def distance(self, caller, machines, round_trip_s):
+        """Delays the caller's new connections to these machines, and TCP's handshake too."""
+        self._delays = {**self._delays, **{(caller, to): round_trip_s / 2 for to in machines}}
+
     def withhold(self, marker):
         """A piece with these bytes breaks its sender's connection, and waits for `deliver`."""
         self._marker = marker
@@ -97,9 +102,27 @@ class Switchboard:
     async def _join(self, from_caller, to_caller, machine, port):
         caller = to_caller.get_extra_info("peername")[0]
         with contextlib.closing(to_caller), contextlib.suppress(OSError):
+            if delay := self._delays.get((caller, machine)):
+                await asyncio.sleep(2 * delay)
+                from_caller = self._delayed(from_caller, delay)
+                await asyncio.sleep(delay)
             from_server, to_server = await asyncio.open_connection(OUTSIDE, port)
+            if delay:
+                from_server = self._delayed(from_server, delay)
             await asyncio.gather(self._pump(from_caller, to_server, to_caller, (caller, machine)),
                                  self._pump(from_server, to_caller, to_server, (machine, caller)))
+
+    def _delayed(self, reader, seconds):
+        later = asyncio.StreamReader()
+
+        async def carry():
+            with contextlib.suppress(OSError):
+                while data := await reader.read(1 << 16):
+                    self._loop.call_later(seconds, later.feed_data, data)
+            self._loop.call_later(seconds, later.feed_eof)
+
+        self._connections.append(self._loop.create_task(carry()))
+        return later
 
     async def _pump(self, reader, writer, back, direction):
         with contextlib.closing(writer), contextlib.suppress(OSError):

@@ -11,6 +11,8 @@ from instants import following, instants_in
 from test_disk_faults import mount_small_disk  # noqa: F401
 from test_tutorial import blocks, new_shell, run
 
+GUIDE = (ROOT / "docs/backups.md").read_text()
+
 
 def large_rows(letter, count=3000):
     return lines((b"row %05d" % n, letter * 10_000) for n in range(count))
@@ -207,14 +209,19 @@ def test_below_level_6_a_backup_is_a_plain_scan_and_says_so(new_cluster, tmp_pat
 
 
 def test_the_guides_commands_work(new_cluster, tmp_path):
-    main, spare, standby = new_cluster(), new_cluster(), new_cluster()
+    main, spare, standby, other = new_cluster(), new_cluster(), new_cluster(), new_cluster()
     main("put", "event7/seat", "ann")
+    other("put", "event7/seat", "bob", *PATIENTLY)
     jobs = []
     with new_shell() as shell:
-        run(shell, f"cd {tmp_path}; PATH={BUILD}/bin:$PATH; unset ROAMTREE_CLUSTER; MAIN={main.addresses}; "
-                   f"SPARE={spare.addresses}; STANDBY={standby.addresses}", 0)
-        for line in "".join(blocks("sh", (ROOT / "docs/backups.md").read_text())).splitlines():
+        run(shell, f"cd {tmp_path}; PATH={BUILD}/bin:$PATH; export ROAMTREE_CLUSTER={other.addresses}; "
+                   f"MAIN={main.addresses}; SPARE={spare.addresses}; STANDBY={standby.addresses}", 0)
+        for line in "".join(blocks("sh", GUIDE)).splitlines():
             command = re.sub(r" +#.*", "", line)
+            # A command that only reads would also succeed on the cluster that the variable names.
+            for part in re.split(r"[;&|]", command):
+                if "roamtree " in part:
+                    assert "--cluster " in part or "ROAMTREE_CLUSTER= roamtree " in part, command
             if command.endswith("&"):
                 jobs.append(tmp_path / f"job{len(jobs)}")
                 jobs[-1].touch()
@@ -232,6 +239,44 @@ def test_the_guides_commands_work(new_cluster, tmp_path):
     for cluster in main, spare, standby:
         assert cluster("dump").stdout == "event7/seat\tann\n"
         assert cluster.status()["standby_lag_ms"] is None
+    assert other("dump", *PATIENTLY).stdout == "event7/seat\tbob\n"
+
+
+def test_the_guides_commands_for_a_new_standby_erase_only_the_cluster_that_they_are_for(new_cluster, tmp_path):
+    live, main, standby = new_cluster(), new_cluster(), new_cluster()
+    for folder, source in ("instants", main), ("way-back", standby):
+        with following("backup", tmp_path / folder, source) as follower:
+            follower.catch_up()
+    live("put", "seat", "sold", *PATIENTLY)
+    with new_shell() as shell:
+        run(shell, f"cd {tmp_path}; PATH={BUILD}/bin:$PATH; export ROAMTREE_CLUSTER={live.addresses}; "
+                   f"MAIN={main.addresses}; STANDBY={standby.addresses}", 0)
+        for command in re.findall(r"`(roamtree [^`]*--new-standby[^`]*)`", GUIDE):
+            assert run(shell, f"{command} --timeout {TIMEOUT_S}; echo $?", 0)[-1] == "0"
+    assert live("dump", *PATIENTLY).stdout == "seat\tsold\n"
+    for cluster in main, standby:
+        assert "standby" in cluster("put", "seat", "sold", *PATIENTLY, expect=REFUSED).stderr
+
+
+@pytest.mark.parametrize("had_exited", [False, True])
+def test_the_guides_planned_switch_stops_if_the_follower_gets_no_last_instant(new_fleet, new_cluster, tmp_path,
+                                                                              had_exited):
+    serving, main, log = new_fleet(), new_cluster(), tmp_path / "log"
+    log.touch()
+    begin, switch = blocks("sh", GUIDE)[-2:]
+    with new_shell() as shell:
+        run(shell, f"cd {tmp_path}; PATH={BUILD}/bin:$PATH; MAIN={main.addresses}; STANDBY={serving.addresses}", 0)
+        for command, sign in zip(re.findall(r"(.*)&\n(.*=.*)?", begin), ("Stored the", "holds the")):
+            run(shell, f"{command[0]} >>{log} & {command[1] or ':'}", 0)
+            wait_until(lambda sign=sign: sign in log.read_text())
+        if had_exited:
+            run(shell, "kill $follower; while kill -0 $follower 2>/dev/null; do sleep 0.1; done", 0)
+        serving("put", "seat", "sold", *PATIENTLY)
+        for server in serving.servers:
+            server.kill()
+        assert run(shell, f"{switch}echo $?", 0)[-1] == str(1 if had_exited else REFUSED)
+        run(shell, "kill $(jobs -rp) 2>/dev/null; wait", 0)
+    assert "standby" in main("insert", "seat", "again", *PATIENTLY, expect=REFUSED).stderr
 
 
 def test_a_standbys_lag_grows_though_the_first_clusters_clocks_are_ahead(new_fleet, new_cluster, tmp_path):

@@ -18,7 +18,7 @@ NO_DEMOTION = {"--demote-after": 3600}
 Block = collections.namedtuple("Block", "position batch released file offset")
 
 
-def live_log_blocks(server):
+def log_blocks(server):
     """Oldest first. See docs/formats/log.md."""
     blocks = []
     for file in server.disk.glob("log/*.segment"):
@@ -27,8 +27,13 @@ def live_log_blocks(server):
             magic, position, batch, released = struct.unpack_from("<8x4s4xQQ8xQ", data, offset)
             if magic == b"RTLG":
                 blocks.append(Block(position, batch, released, file, offset))
+    return sorted(blocks)
+
+
+def live_log_blocks(server):
+    blocks = log_blocks(server)
     released = max(block.released for block in blocks)
-    return sorted(block for block in blocks if block.position >= released)
+    return [block for block in blocks if block.position >= released]
 
 
 def flip_bit(file, offset):

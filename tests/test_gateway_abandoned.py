@@ -221,6 +221,89 @@ def lose_what_comes_to(wire):
     wire.socket.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(keep_nothing)))
 
 
+@pytest.mark.parametrize("new", ["late", "buyer"])
+def test_a_later_command_does_not_hide_that_a_write_came_early_in_a_pause(cluster, new_gateway, key, new):
+    gateway = warm_gateway(cluster, new_gateway)
+    old = gateway.wire()
+    assert old("ECHO", "here") == "here"
+    time.sleep(0.25)
+    with briefly_paused(gateway):
+        late = gateway.wire() if new == "late" else old
+        late.send(("SET", key, "held"))
+        time.sleep(0.3)
+        late.send(("GET", "warm"))
+        time.sleep(0.02)
+        buyer = gateway.wire() if new == "buyer" else old
+        buyer.send(("SET", key, "sold"))
+    assert buyer.read() == "OK"
+    late.read()
+    assert buyer("GET", key) == "sold"
+
+
+def test_a_brief_pause_refuses_no_pipeline_that_came_in_one_piece(cluster, new_gateway, key):
+    gateway = warm_gateway(cluster, new_gateway)
+    wires = [gateway.wire() for _ in range(2)]
+    for wire in wires:
+        assert wire("ECHO", "here") == "here"
+    with briefly_paused(gateway):
+        time.sleep(0.15)
+        for wire in wires:
+            wire.send(("SET", key, "sold", "NX"), ("GET", key))
+    assert {wire.read() for wire in wires} == {"OK", None}
+
+
+def test_the_end_of_a_long_del_does_not_follow_a_later_sale(new_cluster, new_gateway):
+    cluster = new_cluster()
+    gateway = warm_gateway(cluster, new_gateway, "--timeout", 60)
+    late, buyer = gateway.wire(), gateway.wire()
+    cluster.pause(0, 1, 2)
+    late.send(("DEL", *range(1000, 4000)))
+    # Each takes a turn of the gateway, which so reads all of the DEL.
+    for _ in range(10):
+        assert buyer("ECHO", "here") == "here"
+    time.sleep(0.15)
+    buyer.send(("SET", 3999, "sold"))
+    cluster.resume(0, 1, 2)
+    assert buyer.read() == "OK"
+    late.read()
+    assert buyer("GET", 3999) == "sold"
+
+
+def test_nor_does_a_del_that_waits_behind_others_rows(new_cluster, new_gateway):
+    cluster = new_cluster()
+    gateway = warm_gateway(cluster, new_gateway, "--timeout", 60)
+    late, buyer = gateway.wire(), gateway.wire()
+
+    def let_the_gateway_read():
+        for _ in range(20):
+            assert buyer("ECHO", "here") == "here"
+
+    cluster.pause(0, 1, 2)
+    readers = send_to_each(gateway, [[("mget", *range(1024))]] * 30)
+    let_the_gateway_read()
+    late.send(("DEL", "seat", "other"))
+    let_the_gateway_read()
+    time.sleep(0.15)
+    late.send(("GET", "warm"))
+    time.sleep(0.02)
+    buyer.send(("SET", "seat", "sold"))
+    cluster.resume(0, 1, 2)
+    assert buyer.read() == "OK"
+    assert late.read() == 0
+    assert buyer("GET", "seat") == "sold"
+    assert all(wire.read() == [None] * 1024 for wire in readers)
+
+
+def test_a_long_del_that_ends_early_keeps_nobody_waiting(new_cluster, new_gateway):
+    cluster = new_cluster()
+    gateway = warm_gateway(cluster, new_gateway, "--timeout", 2)
+    late = gateway.wire()
+    cluster.pause(0, 1, 2)
+    assert late("DEL", *range(3000)).startswith(("REFUSED", "UNKNOWN"))
+    cluster.resume(0, 1, 2)
+    wait_until(lambda: gateway.wire()("SET", 2999, "sold") == "OK")
+
+
 def test_a_pipeline_whose_replies_are_lost_does_not_undo_a_sale(cluster, new_gateway, key):
     gateway = warm_gateway(cluster, new_gateway)
     late, buyer = gateway.wire(), gateway.wire()

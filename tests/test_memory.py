@@ -3,11 +3,13 @@
 import contextlib
 import os
 import re
+import struct
 import subprocess
 from pathlib import Path
 
 import pytest
 from harness import BENCH, MAX_VALUE_BYTES, TIMEOUT_S, in_background, wait_until
+from hostile import HungUp, Link
 from test_python import roamtree
 
 MEMORY_MIB = 192
@@ -60,3 +62,15 @@ def test_short_writes_with_long_results_fit_in_memory(new_fleet, flags, limit_mi
         client.put("key", bytes(MAX_VALUE_BYTES))
         with in_background([ask] * 300):
             wait_until(has_enough)
+
+
+@pytest.mark.parametrize("hosts", [1, 8])
+def test_unfinished_frames_fit_in_memory(new_fleet, hosts):
+    server = new_fleet(3, {"--memory-mib": MEMORY_MIB}).servers[0]
+    with contextlib.ExitStack() as held:
+        for number in range(200):
+            link = Link(server.address, source=f"127.0.2.{1 + number % hosts}")
+            held.enter_context(link.socket)
+            with contextlib.suppress(HungUp):
+                link.write(struct.pack("<II", 4 << 20, 0) + bytes(2 << 20))
+            assert anonymous_mib(server) <= MEMORY_MIB

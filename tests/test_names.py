@@ -97,14 +97,26 @@ def test_init_waits_for_every_host_of_a_name(run_with_dns):
 
 
 @pytest.mark.parametrize("host", ["127.0.1.$n", "[fd00::$n]"], ids=["ipv4", "ipv6"])
-def test_init_needs_only_one_family_of_a_name(run_with_dns, host):
+def test_init_waits_for_both_families_of_a_name_of_several_servers(run_with_dns, host):
+    """Nothing shows that the silent hosts are of the same machines."""
     said = run_with_dns("bash", "-ec", "hosts=$(echo 127.0.1.{1..3} fd00::{1..3})" + ONE_NAME + f"""
         for n in 1 2 3; do
           ip address add fd00::$n dev lo nodad
           echo "{host.strip("[]")} own$n" >>hosts
         done
         for n in 1 2 3; do serve $n "{host}:7400" --advertise own$n:7400; done
-        "$roamtree" init --cluster many:7400 --timeout 60 2>&1""")
+        until grep -s ', a host of many:7400, does not answer' refusal; do
+          if "$roamtree" init --cluster many:7400 --timeout 3 >refusal 2>&1; then exit 1; fi
+        done
+        for n in 1 2 3; do until "$roamtree" status --cluster own$n:7400 2>&1 | grep -q 'no cluster'; do :; done; done
+        ! "$roamtree" init --cluster many:7400 --timeout 5 2>&1""")
+    assert "Created" not in said
+
+
+def test_init_needs_only_one_family_of_a_name_of_one_machine(run_with_dns):
+    said = run_with_dns("bash", "-ec", "hosts='127.0.0.1 ::1'" + ONE_NAME + """
+        for n in 0 1 2; do serve $n 127.0.0.1:740$n; done
+        "$roamtree" init --cluster many:7400,many:7401,many:7402 --timeout 60 2>&1""")
     assert "Created a cluster of 3 servers" in said
 
 

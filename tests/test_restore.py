@@ -1,6 +1,7 @@
 """What restore does to an index that is not empty, and load to rows that have ended."""
 
 import contextlib
+import itertools
 import os
 import signal
 import subprocess
@@ -10,6 +11,7 @@ import pytest
 from harness import (BAD_INPUT, DONE, NO, PATIENTLY, ROAMTREE, TIMEOUT_S, UNKNOWN, assert_one_sentence, lines,
                      pause_when, request_id, wait_until)
 from instants import following
+from spread import group_of
 from test_python import roamtree as package
 
 MANY = [(b"%05d" % n, b"v" * 4000) for n in range(10_000)]
@@ -132,10 +134,21 @@ def test_a_restore_that_was_slow_to_begin_does_not_undo_a_later_one(new_cluster,
 def test_a_repeat_brings_back_no_deleted_key_though_its_keys_have_moved(halted, tmp_path):
     cluster, job = halted
     job.kill()
-    cluster("prepare", "--from", "0", "--to", "1", "--for", 600, *PATIENTLY)
-    cluster("delete", "00000", *PATIENTLY)
+    stored = [row.split("\t")[0] for row in cluster("dump", *PATIENTLY).stdout.splitlines()]
+    homes = {key: group_of(cluster, key + "+") for key in stored[::len(stored) // 12 + 1]}
+
+    # A few rows make one piece, and the range's end decides which server gets it. That may be its own.
+    ends = itertools.count(1)
+
+    def moved_keys():
+        cluster("prepare", "--from", "0", "--to", next(ends), "--for", 600, *PATIENTLY)
+        return {key for key, home in homes.items() if group_of(cluster, key + "+") != home}
+
+    deleted = {"00000", *wait_until(moved_keys)}
+    for key in deleted:
+        cluster("delete", key, *PATIENTLY)
     assert "an earlier run" in cluster("restore", tmp_path / "backup", *PATIENTLY).stdout
-    assert cluster("dump", *PATIENTLY).stdout == lines(MANY[1:])
+    assert cluster("dump", *PATIENTLY).stdout == lines(row for row in MANY if row[0].decode() not in deleted)
 
 
 @pytest.mark.parametrize("flags", [[], ["--only-absent"]])
@@ -301,6 +314,34 @@ def test_an_interrupted_restore_can_be_run_again(halted, tmp_path):
     assert cluster("dump", *PATIENTLY).stdout == lines(MANY)
     cluster("restore", tmp_path / "backup", *PATIENTLY, expect=BAD_INPUT)
     cluster("verify", *PATIENTLY)
+
+
+@pytest.mark.parametrize("written", ["00000", "05000x", "09999"], ids=["stored", "unsaved", "to-come"])
+def test_a_plain_repeat_is_refused_for_a_key_written_since_and_only_absent_goes_on(halted, tmp_path, written):
+    cluster, job = halted
+    job.kill()
+    cluster("put", written, "sold", *PATIENTLY)
+    cluster("delete", "00001", *PATIENTLY)
+    repeat = "restore", tmp_path / "backup", *PATIENTLY
+    assert_one_sentence(cluster(*repeat, expect=BAD_INPUT), written, "--only-absent")
+    cluster("get", "09998", *PATIENTLY, expect=NO)
+    cluster(*repeat, "--only-absent")
+    expected = dict(MANY[:1] + MANY[2:]) | {written.encode(): b"sold"}
+    assert cluster("dump", *PATIENTLY).stdout == lines(sorted(expected.items()))
+
+
+def test_a_file_that_is_cut_during_the_comparison_has_no_saved_row_erased(new_cluster, tmp_path):
+    cluster, file = new_cluster(), tmp_path / "backup"
+    cluster("load", "-", *PATIENTLY, stdin=lines(MANY))
+    cluster("backup", file, *PATIENTLY)
+    cluster("load", "-", *PATIENTLY, stdin=lines((key + b"x", b"new") for key, _ in MANY))
+    with restoring(cluster, file, "--replace") as job:
+        pause_when(job, lambda: cluster("get", "00000x", expect=None).returncode == NO)
+        cluster("get", "09999x", *PATIENTLY)
+        os.truncate(file, 100)
+        job.send_signal(signal.SIGCONT)
+        assert job.wait(TIMEOUT_S) == UNKNOWN
+    assert set(lines(MANY).splitlines()) <= set(cluster("dump", *PATIENTLY).stdout.splitlines())
 
 
 def test_an_interrupted_restore_that_was_finished_in_parts_does_not_run_again(halted, tmp_path):

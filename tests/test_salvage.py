@@ -6,7 +6,8 @@ import struct
 
 import pytest
 from harness import BAD_INPUT, PATIENTLY, UNKNOWN, wait_until
-from test_disk_faults import committed_entries
+from log_records import records_of
+from test_disk_faults import PAGE, committed_entries, log_blocks
 from test_orphans import back_up_orphans
 
 # So few that they stay in one group.
@@ -170,6 +171,94 @@ def test_a_freed_leaf_hides_neither_another_copy_nor_a_loss(new_fleet, count, ha
     assert bool(ranges) != has_older_copy, said
     kept = {key: value for key, value in (ROWS | later).items() if not any(low <= key < high for low, high in ranges)}
     assert rows_of(fleet) == kept and len(kept) > len(ROWS) - 100
+
+
+def spoil_the_last_record(store):
+    """Flips a bit in both copies of the last checkpoint's record. See docs/formats/data-directory.md."""
+    root_at, commit_at, branch_page, overflows, header = 128, 144, 1, 1, 16
+    content = bytearray(store.read_bytes())
+    meta = max((0, 4096), key=lambda at: struct.unpack_from("<Q", content, at + commit_at))
+
+    def records_below(page):
+        at = page * 4096
+        kind, lower = struct.unpack_from("<HH", content, at + 10)
+        for [cell] in struct.iter_unpack("<H", content[at + header : at + lower]):
+            size, flags, key_size = struct.unpack_from("<IHH", content, at + cell)
+            value = at + cell + 8 + key_size
+            if kind & branch_page:
+                yield from records_below(size)
+            elif content[value - key_size : value].startswith(bytes(8)) and key_size > 8:
+                start = struct.unpack_from("<Q", content, value)[0] * 4096 + header if flags & overflows else value
+                yield start + size // 2
+
+    places = list(records_below(struct.unpack_from("<Q", content, meta + root_at)[0]))
+    assert len(places) >= 2
+    for place in places:
+        content[place] ^= 1
+    store.write_bytes(content)
+
+
+def rot_earlier_pages(store, key, later_value):
+    """Changes one byte of the key's row in each page that is from before a write to its leaf."""
+    pages = [page if later_value.encode() in page else page.replace(ROWS[key].encode(), b"w" + ROWS[key][1:].encode())
+             for page in pages_of(store)]
+    assert pages != pages_of(store)
+    store.write_bytes(b"".join(pages))
+
+
+def note_of_checkpoint(server, store, value):
+    """The first record by which the log gives up the value's entry. It is written after the store's commit."""
+    records = list(records_of(server, int(store.stem)))
+    written = next((record for record in records if value.encode() in record.data), None)
+    return written and next((record for record in records if record.checkpointed >= written.last_index), None)
+
+
+def end_log_before(server, batch):
+    """As if the server had been killed just before it wrote that batch."""
+    for block in log_blocks(server):
+        if block.batch >= batch:
+            with block.file.open("r+b") as file:
+                file.seek(block.offset)
+                file.write(bytes(PAGE))
+
+
+@pytest.mark.parametrize("case", ["earlier leaf whole", "earlier leaf damaged", "earlier leaf damaged, last copy",
+                                  "earlier leaf damaged, entries kept, last copy"])
+def test_stale_rows_come_from_a_last_checkpoint_that_has_lost_its_record(new_fleet, case):
+    fleet = checkpointed_fleet(new_fleet)
+    unrecorded, *others = fleet.servers
+    stores = {server: store_holding(server, "k00500") for server in fleet.servers}
+
+    # Logs that still had the entries would bring the earlier checkpoint up to date, and no row would be stale.
+    def checkpoint(servers, rows):
+        [(key, value)] = rows.items()
+        fleet("load", "-", *PATIENTLY, stdin=f"{key}\t{value}\n")
+        wait_until(lambda: all(note_of_checkpoint(server, stores[server], value) for server in servers))
+        return rows
+
+    sold = checkpoint(fleet.servers, {"k00500-seat": "sold to alice"})
+    fleet.kill(unrecorded)
+    if "entries kept" in case:
+        end_log_before(unrecorded, note_of_checkpoint(unrecorded, stores[unrecorded], sold["k00500-seat"]).batch)
+    missed = checkpoint(others, {"k00900-seat": "sold to bob"})
+    fleet.kill(*others)
+    spoil_the_last_record(stores[unrecorded])
+    if "damaged" in case:
+        rot_earlier_pages(stores[unrecorded], "k00500", sold["k00500-seat"])
+    for server in others:
+        rot(server, "k00500")
+    is_last = "last copy" in case
+    left = [unrecorded] if is_last else fleet.servers
+    for server in left:
+        server.start()
+    wait_until(lambda: all(list(server.disk.glob("quarantine/*.lmdb")) for server in left))
+    fleet.await_status(
+        lambda status: sum(s["replicas"] == len(status["groups"]) for s in status["servers"]) == len(left))
+    await_quarantine(fleet)
+    lost = ["--lost", ",".join(map(str, others))] if is_last else []
+    said = fleet("rescue", *lost, "--accept-data-loss", *PATIENTLY).stdout
+    assert "STALE" in said and "LOST" not in said
+    assert rows_of(fleet) == ROWS | sold | ({} if is_last else missed)
 
 
 def test_a_logged_refill_does_not_replace_the_rows_of_a_damaged_leaf(new_fleet, new_cluster, tmp_path):

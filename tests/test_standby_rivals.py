@@ -310,13 +310,30 @@ def test_a_rescue_by_the_last_releases_command_bars_earlier_request_ids(new_clus
 
 
 @needs_last_release
-def test_no_feeder_undoes_a_restore_by_the_last_releases_command(new_cluster, tmp_path):
-    main, spare = new_cluster(), new_cluster()
+@pytest.mark.parametrize("flags", [[], ["--replace"]])
+def test_the_last_releases_command_begins_no_restore_that_a_later_one_could_not_stop(new_cluster, folder, flags):
+    cluster = new_cluster()
+    said = cluster("restore", folder, *flags, *PATIENTLY, program=LAST, expect=BAD_INPUT)
+    assert "use a client of its version" in said.stderr
+    assert cluster("dump", *PATIENTLY).stdout == ""
+    cluster("restore", folder, *flags, *PATIENTLY)
+    assert cluster("dump", *PATIENTLY).stdout != ""
+
+
+@needs_last_release
+@pytest.mark.parametrize("level_rises", [False, True])
+def test_no_feeder_undoes_a_restore_by_the_last_releases_command(new_cluster, new_fleet, tmp_path, level_rises):
+    main, spare = new_cluster(), new_fleet([{}, {}, {"--feature-level": 7}])
     main("put", "seat", "free", *PATIENTLY)
     with following("backup", tmp_path, main) as follower:
         follower.catch_up()
+    spare.await_status(lambda status: all(group["feature_level"] == 7 for group in status["groups"]))
     spare("restore", tmp_path, *PATIENTLY, program=LAST)
     spare("put", "seat", "sold", *PATIENTLY)
+    if level_rises:
+        del spare.servers[2].flags["--feature-level"]
+        upgrade(spare)
+        spare.await_status(lambda status: all((group["feature_level"] or 0) > 7 for group in status["groups"]))
     with restoring(spare, tmp_path, "--follow", "--replace") as feeder:
         assert feeder.stdout.readline() == ""
         assert feeder.wait(TIMEOUT_S) == BAD_INPUT

@@ -136,7 +136,7 @@ groups:
             and count_over_time((max by (job) (roamtree_last_instant_age_seconds) > 0 < 30)[1d:1m]) > 60
         labels: {severity: ticket}
         annotations:
-          summary: "No instant has been taken for over a minute. See whether `roamtree backup --follow` runs, and what it says."
+          summary: "No instant has been taken for over a minute. See whether `roamtree backup --follow` runs, whether it is of the servers' release, and what it says."
 
       - alert: RoamtreeStandbyBehind
         expr: max by (job) (roamtree_standby_lag_seconds) > 30

@@ -207,7 +207,7 @@ tests:
         eval_time: 95m
         exp_alerts:
           - exp_labels: {job: followed, severity: ticket}
-            exp_annotations: {summary: "No instant has been taken for over a minute. See whether `roamtree backup --follow` runs, and what it says."}
+            exp_annotations: {summary: "No instant has been taken for over a minute. See whether `roamtree backup --follow` runs, whether it is of the servers' release, and what it says."}
       - alertname: RoamtreeStandbyBehind
         eval_time: 95m
         exp_alerts:

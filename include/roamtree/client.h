@@ -255,8 +255,8 @@ struct Explanation {
 };
 
 // What one call of watch gives. All but `result` is set only after kDone. After kNo, some changes
-// that follow the token which was given are no longer kept. After kRefused, that token is still
-// good.
+// that follow the token which was given are no longer kept. After kRefused, that token may be
+// given again.
 struct Watched {
   Result result;
   // In order for each key.
@@ -361,7 +361,7 @@ class Client {
   Result ping(Timeout timeout = {});
 
   // The asynchronous forms, which return at once. `done` is called exactly once, and never from
-  // inside the call.
+  // inside the call, unless the process has no thread or descriptor to start the client with.
   void get(std::string key, ReadOptions options, Callback done);
   void insert(std::string key, std::string value, WriteOptions options, Callback done);
   void put(std::string key, std::string value, WriteOptions options, Callback done);

@@ -137,6 +137,8 @@ bool GroupSalvage::receive(PeerId from, const pb::SalvageAnswer& answer) {
       const KeyRanges wanted = intersection_of(lost_, {range});
       not_current_ = union_of(not_current_, difference_of(wanted, current_in(*copy, *ranked[0])));
       note_rows_from(*copy, wanted);
+      // Nothing tells the age of a copy that has lost its log as well as its record.
+      has_later_rows_ |= copy->listed.end > ranked[0]->usable_end() || copy->listed.end.index == 0;
       *request_to(*ranked.front()).mutable_fill() = answer.rows();
     }
     return false;
@@ -183,12 +185,15 @@ std::vector<const GroupSalvage::Copy*> GroupSalvage::ranking() const {
     const bool is_astray = path && copy->usable_end() > path->end();
     // The later its checkpoint, the fewer writes it had to guess at, and the more copies have
     // checked its nodes' versions.
-    const bool is_flawed = copy->has_holes() || copy->answer->may_hold_old_nodes();
+    const bool may_hide_old_nodes =
+        copy->answer->may_hold_old_nodes() && !copy->answer->has_found_every_old_node();
+    const bool is_flawed = copy->has_holes() || may_hide_old_nodes;
     const LogEnd checkpoint = checkpoint_of(*copy->answer).value_or(LogEnd{});
     // A hole can be filled, but nothing tells where an old node is.
-    return std::tuple(!is_astray, copy->usable_end(), !copy->answer->may_hold_old_nodes(),
-                      !copy->has_holes(), is_flawed ? checkpoint : LogEnd{},
-                      copy->answer->nodes_add_up(), copy->answer->doubtful().empty());
+    return std::tuple(!is_astray, copy->usable_end(), !may_hide_old_nodes, !copy->has_holes(),
+                      is_flawed ? checkpoint : LogEnd{}, copy->answer->nodes_add_up(),
+                      copy->answer->doubtful().empty(), checkpoint,
+                      !copy->answer->may_hold_old_nodes());
   });
   return ranked;
 }
@@ -248,30 +253,51 @@ GroupSalvage::next_question() const {
   std::ranges::sort(
       askers, {}, [](const Copy* copy) { return std::pair(*checkpoint_of(*copy->answer), copy); });
   std::vector<const Copy*> donors(askers.rbegin(), askers.rend());
-  std::ranges::stable_sort(donors, {},
-                           [](const Copy* copy) { return copy->answer->may_hold_old_nodes(); });
-
-  // A copy finds its old nodes before it lends rows, and is mended before it replays its log to
-  // check a later checkpoint.
-  std::set<std::tuple<LogEnd, pb::MendingQuestion::Topic, const Copy*>> turns;
-  for (const Copy* asker : askers) {
-    if (asker->answer->nodes_add_up()) continue;
-    for (const auto topic : {pb::MendingQuestion::VERSIONS, pb::MendingQuestion::ROWS}) {
-      turns.emplace(checkpoint_of(*asker->answer).value_or(LogEnd{}), topic, asker);
+  // Nothing can show that a leaf is old in an early checkpoint, if it has changed since.
+  std::ranges::stable_sort(donors, std::greater(), [](const Copy* copy) {
+    return std::tuple(copy->answer->nodes_add_up(), checkpoint_of(*copy->answer),
+                      !copy->answer->may_hold_old_nodes());
+  });
+  // A copy that has lost its record has gone back to before the path, but may still have the leaves
+  // of a later checkpoint (control/unrecorded_leaves.h). Its log shows whose history those are.
+  std::vector<const Copy*> lenders = donors;
+  for (const Copy& copy : copies_) {
+    const std::optional<LogEnd> checkpoint = checkpoint_of(*copy.answer);
+    if (copy.answer->questions().empty() || !checkpoint) continue;
+    if (checkpoint->index < path->start().index && path->passes(copy.listed.end)) {
+      lenders.push_back(&copy);
     }
   }
+
+  // All copies compare their stored versions before any lends rows, or an old leaf would be lent as
+  // one that has not changed. Each is then mended before it replays its log to check a later
+  // checkpoint.
+  using Topic = pb::MendingQuestion::Topic;
+  enum Round { kFirst, kSecond };
+  std::set<std::tuple<Round, LogEnd, Topic, const Copy*>> turns;
+  for (const Copy* asker : askers) {
+    if (asker->answer->nodes_add_up()) continue;
+    const LogEnd checkpoint = checkpoint_of(*asker->answer).value_or(LogEnd{});
+    turns.emplace(kFirst, checkpoint, pb::MendingQuestion::VERSIONS, asker);
+    if (checkpoint != checkpoint_of(*askers.front()->answer)) {
+      turns.emplace(kSecond, checkpoint, pb::MendingQuestion::VERSIONS, asker);
+    }
+    turns.emplace(kSecond, checkpoint, pb::MendingQuestion::ROWS, asker);
+  }
   for (const auto& turn : turns) {
-    const pb::MendingQuestion::Topic topic = std::get<1>(turn);
-    const Copy* asker = std::get<2>(turn);
+    const Topic topic = std::get<Topic>(turn);
+    const Copy* asker = std::get<const Copy*>(turn);
     const auto& questions = asker->answer->questions();
-    for (const Copy* donor : donors) {
+    for (const Copy* donor : topic == pb::MendingQuestion::ROWS ? lenders : donors) {
+      // An asker asks each name only once.
+      const uint64_t name = name_of(*donor) + std::get<Round>(turn);
       const auto found = std::ranges::find_if(questions, [&](const pb::MendingQuestion& each) {
-        return each.topic() == topic && (each.donor() == name_of(*donor) || each.donor() == 0);
+        return each.topic() == topic && (each.donor() == name || each.donor() == 0);
       });
       if (donor == asker || found == questions.end() || found->is_settled()) continue;
       pb::MendingQuestion question = *found;
       question.set_asker(name_of(*asker));
-      question.set_donor(name_of(*donor));
+      question.set_donor(name);
       return std::pair(donor, question);
     }
   }
@@ -391,6 +417,11 @@ void GroupSalvage::complete(const std::vector<const Copy*>& ranked) {
     offers.emplace_back(donor, routing::to_ranges(donor->answer->sound()));
   }
   for (const Copy* donor : ranked) offers.emplace_back(donor, donor->leftovers());
+  // A copy with no checkpoint may still have leaves, of an age that nothing tells.
+  for (const Copy& donor : copies_) {
+    if (donor.answer->last_index() != 0) continue;
+    offers.emplace_back(&donor, routing::to_ranges(donor.answer->sound()));
+  }
   for (const auto& [donor, keys] : offers) {
     const KeyRanges offered = intersection_of(lost_, keys);
     note_rows_from(*donor, offered);
@@ -401,6 +432,8 @@ void GroupSalvage::complete(const std::vector<const Copy*>& ranked) {
     lost_ = difference_of(lost_, offered);
   }
   if (is_trial_) return;
+  // It may fill its holes from a checkpoint of its own that has lost its record.
+  has_later_rows_ |= base.listed.end > base.usable_end() && !base.leftovers().empty();
   pb::SalvageRequest::Install& install = install_on(base.listed.server, base.listed.slot);
   *install.mutable_lost() = base.answer->lost();
   set_position(base.usable_end(), *install.mutable_last());
@@ -425,6 +458,7 @@ pb::SalvageRequest::Install& GroupSalvage::install_on(const std::string& server,
   is_installing_ = true;
   pb::SalvageRequest::Install& install = *request_to(server, slot).mutable_install();
   install.set_directory_version(context_.survey.directory().version());
+  add_to_request(hidden_, install);
   return install;
 }
 

@@ -24,6 +24,7 @@
 #include <optional>
 #include <string>
 
+#include "admin/hidden_groups.h"
 #include "admin/log_history.h"
 #include "admin/task.h"
 #include "base/key_ranges.h"
@@ -40,6 +41,8 @@ class GroupSalvage {
         is_trial_(is_trial),
         participants_(group.holders) {}
 
+  // For group 0: its new directory is to have these too.
+  void also_list(HiddenGroups hidden) { hidden_ = std::move(hidden); }
   void surveyed(const ClusterStatus::Group& group);
   // Returns whether the answer shows progress, or that the server is at work.
   bool receive(PeerId from, const pb::SalvageAnswer& answer);
@@ -65,6 +68,8 @@ class GroupSalvage {
   KeyRanges unchecked() const { return difference_of(unchecked_, union_of(stale(), lost_)); }
   // The keys whose last writes may have had other results in the group (control/replay_doubts.h).
   const KeyRanges& doubtful() const { return doubtful_; }
+  // Some rows may hold writes from beyond the group's log, whose request IDs it knows nothing of.
+  bool has_later_rows() const { return has_later_rows_; }
 
  private:
   struct Copy {
@@ -117,6 +122,7 @@ class GroupSalvage {
   const Era era_;
   const bool is_trial_;
   const std::vector<std::string> participants_;
+  HiddenGroups hidden_;
   std::string awaited_;
   ClusterStatus::Group listed_;
   std::vector<Copy> copies_;
@@ -128,6 +134,7 @@ class GroupSalvage {
   // False again if that server has restarted, and must be given its rows anew.
   bool is_installing_ = false;
   bool is_done_ = false;
+  bool has_later_rows_ = false;
   std::string source_;
   KeyRanges lost_;
   // The keys that no copy was sure to have up to date, before any was filled, and the base for

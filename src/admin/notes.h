@@ -25,6 +25,17 @@ struct Wait {
   auto operator<=>(const Wait&) const = default;
 };
 
+// A group with two histories (raft/term_history.h).
+struct Fork {
+  // The server with the best log, and those that cannot catch up with it.
+  std::string best;
+  Addresses others;
+  // Enough voters have recovered for an election, if they have the same history.
+  bool may_elect = false;
+
+  auto operator<=>(const Fork&) const = default;
+};
+
 struct Findings {
   std::map<Wait, std::vector<GroupId>> recovering;
   // Groups that have no leader, though enough voters are up to elect one.
@@ -46,13 +57,18 @@ struct Findings {
   std::map<std::string, std::set<GroupId>> unopened;
   std::vector<GroupId> changing;
   std::vector<GroupId> on_few_machines;
+  std::vector<GroupId> in_few_zones;
   std::set<std::string> short_of_room;
   // Members that are down or draining, and whose place only full servers could take.
   std::set<std::string> irreplaceable;
+  // Servers that are up and draining, and whose place no server that works could take.
+  std::set<std::string> undrainable;
+  bool lacks_group_numbers = false;
   Addresses overfull;
   std::vector<GroupId> damaged;
   std::vector<GroupId> halted;
   std::vector<GroupId> stalled;
+  std::map<Fork, std::vector<GroupId>> forked;
   // Groups that may lack commits, keyed by the members that have lost entries, or by the only
   // voter.
   std::map<Addresses, std::vector<GroupId>> forgetful;

@@ -7,6 +7,10 @@
 #include <tuple>
 
 #include "admin/committed_pins.h"
+#include "base/serialize.h"
+#include "base/uuid.h"
+#include "group/date_set.h"
+#include "routing/recency.h"
 #include "routing/routes.h"
 
 namespace roamtree::admin {
@@ -17,15 +21,31 @@ KeyRange range_of(const pb::OrphanRows& piece) {
 }
 
 auto worth_of(const pb::SalvageAnswer& answer) {
-  return std::tuple(answer.orphan_rows().is_held(), answer.orphan_rows().epoch(),
+  const pb::OrphanRows& rows = answer.orphan_rows();
+  return std::tuple(rows.is_held(), routing::Recency{rows.epoch(), rows.stamp()},
                     answer.last_term(), answer.last_index());
 }
 
+// Only a checkpoint's record says how far ahead its request IDs were dated, so without it any date
+// may have been used. The group adds those up to its own present (control/rescue.cc).
+void add_dates_ahead(uint64_t now_ms, pb::OrphanRows& piece) {
+  pb::DateSet saved;
+  if (!saved.ParseFromString(piece.used_dates())) saved.Clear();
+  group::DateSet dates(saved, SIZE_MAX);
+  dates.add(now_ms - std::min(now_ms, kMostFutureMs), now_ms + kMostFutureMs, SIZE_MAX);
+  saved.Clear();
+  dates.save(saved);
+  piece.set_used_dates(serialize(saved));
+}
+
+// See control/orphan_reader.cc.
+bool has_lost_its_record(const pb::SalvageAnswer& answer) { return answer.last_term() == 0; }
+
 }  // namespace
 
-OrphanRefill::OrphanRefill(const AdminTask::Context& context, Era era, KeyRanges unclaimed,
-                           const std::map<GroupId, pb::RescueAnswer>& frozen)
-    : context_(context), era_(era) {
+OrphanRefill::OrphanRefill(const AdminTask::Context& context, Era era, uint64_t began_ms,
+                           KeyRanges unclaimed, const std::map<GroupId, pb::RescueAnswer>& frozen)
+    : context_(context), era_(era), began_ms_(began_ms) {
   const auto first = frozen.find(kFirstGroup);
   if (first != frozen.end() && first->second.takes_refills()) rest_ = std::move(unclaimed);
   for (const pb::RescueAnswer& answer : std::views::values(frozen)) {
@@ -92,6 +112,7 @@ void OrphanRefill::choose_piece() {
   if (!best->orphan_rows().is_held()) return pass(range);
   piece_ = best->orphan_rows();
   piece_->mutable_rows()->mutable_range()->set_high(range.high);
+  if (has_lost_its_record(*best)) add_dates_ahead(began_ms_, *piece_);
   append(refilled_, range);
   apply_pins(best->pins(), committed_intents_, *piece_->mutable_rows());
   for (const pb::Pin& pin : best->pins()) {

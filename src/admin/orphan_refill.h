@@ -21,7 +21,8 @@ namespace roamtree::admin {
 
 class OrphanRefill {
  public:
-  OrphanRefill(const AdminTask::Context& context, Era era, KeyRanges unclaimed,
+  // `began_ms` is when the rescue began, by most clocks.
+  OrphanRefill(const AdminTask::Context& context, Era era, uint64_t began_ms, KeyRanges unclaimed,
                const std::map<GroupId, pb::RescueAnswer>& frozen);
 
   void surveyed(const ClusterStatus& status);
@@ -50,6 +51,7 @@ class OrphanRefill {
 
   const AdminTask::Context context_;
   const Era era_;
+  const uint64_t began_ms_;
   uint64_t least_epoch_ = 0;
   KeyRanges rest_;
   KeyRanges refilled_;

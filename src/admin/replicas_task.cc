@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "admin/headway.h"
 #include "admin/task.h"
 #include "base/features.h"
 
@@ -17,9 +18,7 @@ class ReplicasTask final : public AdminTask {
   void receive(PeerId /*from*/, const pb::ControlMessage& message) override {
     is_logged_ |= message.verdict().kind() == pb::Verdict::DONE;
     logged_in_ = std::max(logged_in_, message.verdict().directory_version());
-    if (message.verdict().kind() == pb::Verdict::REFUSED) {
-      finish(Outcome::kBadInput, message.verdict().reason());
-    }
+    if (message.has_verdict()) heed_planner(message.verdict());
   }
 
   void surveyed(const ClusterStatus& status) override {
@@ -48,6 +47,7 @@ class ReplicasTask final : public AdminTask {
     if (!has_asked_ && groups_left_ == 0) {
       return {Outcome::kRefused, "Group 0 has no leader; see `roamtree status`."};
     }
+    if (!objection().empty()) return {Outcome::kUnknown, objection()};
     return {Outcome::kUnknown,
             fmt::format("Not every group has {} healthy replicas yet. Run this again to wait for "
                         "that, or see `roamtree status`.",
@@ -64,7 +64,7 @@ class ReplicasTask final : public AdminTask {
       return finish(Outcome::kDone, fmt::format("Every group has {} replicas.", replicas_));
     }
     if (std::exchange(groups_left_, left) == left) return;
-    progressed();
+    if (headway_.note_left(left)) progressed();
     if (progress_) progress_(fmt::format("Groups left to change: {}", left));
   }
 
@@ -75,6 +75,7 @@ class ReplicasTask final : public AdminTask {
   // The latest version of the directory that is known to have the wanted number, or zero.
   uint64_t logged_in_ = 0;
   ptrdiff_t groups_left_ = 0;
+  Headway headway_;
 };
 
 }  // namespace

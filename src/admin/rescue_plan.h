@@ -76,6 +76,9 @@ struct RescuePlan {
   std::vector<std::pair<GroupId, KeyRange>> overruled;
 
   bool revives_any() const { return !survivors.empty() || !salvages.empty(); }
+  bool revives(GroupId group) const {
+    return survivors.contains(group) || salvages.contains(group);
+  }
   // For a trial: what each group would carry on from.
   std::string describe_revivals() const;
   // A line for each loss that is certain by now.

@@ -114,6 +114,16 @@ TEST_F(StatusTest, SaysThatAGroupHasStoppedIfItsBestLogNamesAServerThatHasLeft) 
   EXPECT_THAT(status.to_text(), HasSubstr("roamtree rescue"));
 }
 
+TEST(Status, SaysWhenTheNumbersForGroupsHaveRunOut) {
+  pb::Directory directory = balance::found_cluster(1, balance::make_servers(3, 1, 3), 1);
+  std::map<PeerId, pb::ServerStatus> answers;
+  for (const auto& listed : directory.servers()) answers[server_id(listed.address())];
+  const auto says_so = Contains(HasSubstr("all the numbers for groups"));
+  EXPECT_THAT(summarise(directory, answers).notes, testing::Not(says_so));
+  directory.set_last_group((1 << 20) - 2);
+  EXPECT_THAT(summarise(directory, answers).notes, says_so);
+}
+
 TEST(Status, SaysWhenOnlyFullServersCouldReplaceThoseThatAreDown) {
   const pb::Directory directory = balance::found_cluster(1, balance::make_servers(60, 1, 3), 4);
   pb::Directory repaired = directory;
@@ -193,6 +203,16 @@ TEST_F(StatusTest, AdvisesTheRestartOfASupersededServerAlsoInAGroupThatIsStillSt
   directory.mutable_groups(1)->set_founded(false);
   answer(1).mutable_replicas(0)->set_superseded(true);
   EXPECT_THAT(summarise(directory, answers).notes, Contains(HasSubstr("restart " + address(1))));
+}
+
+TEST_F(StatusTest, DoesNotSayThatAServerIsCatchingUpInAGroupThatItHasLeft) {
+  const auto former = std::ranges::find_if(
+      answers, [&](const auto& each) { return !balance::names(directory.groups(1), each.first); });
+  pb::ReplicaReport& left_over = *former->second.add_replicas();
+  left_over.set_group(directory.groups(1).id());
+  left_over.set_recovering(true);
+  EXPECT_THAT(summarise(directory, answers).notes,
+              testing::Not(Contains(HasSubstr("catching up"))));
 }
 
 TEST_F(StatusTest, ARecoveringReplicaDoesNotCount) {

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <utility>
 
 namespace roamtree::admin {
 
@@ -38,11 +37,11 @@ bool StoreCheck::receive(PeerId from, const pb::AuditAnswer& answer) {
   const auto found = awaited_.find(GroupId{answer.group()});
   if (found == awaited_.end()) return false;
   if (!answer.is_sound()) {
-    return std::exchange(bytes_read_[from], answer.bytes_read()) < answer.bytes_read();
+    return bytes_read_[from].note_done(static_cast<int64_t>(answer.bytes_read()));
   }
   found->second.erase(context_.transport.address_of(from));
   if (found->second.empty()) awaited_.erase(found);
-  return true;
+  return passed_.emplace(GroupId{answer.group()}, from).second;
 }
 
 std::string StoreCheck::describe_awaited() const {

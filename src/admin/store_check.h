@@ -7,8 +7,10 @@
 #include <map>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
+#include "admin/headway.h"
 #include "admin/task.h"
 
 namespace roamtree::admin {
@@ -22,7 +24,7 @@ class StoreCheck {
   // Forgets the group if it awaits a server that is not among these, and returns whether it did.
   bool forget_unless_among(GroupId group, const std::vector<std::string>& servers);
   void ask();
-  // Returns whether the answer shows progress.
+  // Returns whether the answer shows progress. A replica that passes a second time shows none.
   bool receive(PeerId from, const pb::AuditAnswer& answer);
 
   bool is_done() const { return awaited_.empty(); }
@@ -35,7 +37,9 @@ class StoreCheck {
   const AdminTask::Context context_;
   const Instant began_ = context_.clock.now();
   std::map<GroupId, std::set<std::string>> awaited_;
-  std::map<PeerId, uint64_t> bytes_read_;
+  std::set<std::pair<GroupId, PeerId>> passed_;
+  // A server counts these from its start.
+  std::map<PeerId, Headway> bytes_read_;
 };
 
 }  // namespace roamtree::admin

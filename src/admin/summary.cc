@@ -45,12 +45,15 @@ class Summary {
   void find_waits(const pb::Directory::Group& listed, const pb::ReplicaReport& best,
                   bool has_majority);
   bool is_long_without_leader(const pb::Directory::Group& listed);
+  bool is_election_overdue(const pb::Directory::Group& listed, const pb::ReplicaReport& best);
+  Addresses forked_members(const ClusterStatus::Group& group);
   bool has_forgotten_a_removal(const pb::Directory::Group& listed, const pb::ReplicaReport& best);
   Addresses awaited_former_voters(const pb::Directory::Group& listed,
                                   const pb::ReplicaReport& best);
   void explain_missing_commits(GroupId id, const pb::ReplicaReport& best);
   void find_lack_of_room(pb::Directory directory,
                          const std::map<PeerId, pb::ServerStatus>& answers);
+  void find_crowded_zone(const pb::Directory::Group& listed, const balance::Layout& layout);
   std::string address_of(uint64_t server) const;
   bool is_up(uint64_t server) const;
 
@@ -193,7 +196,8 @@ void Summary::add_group(const pb::Directory::Group& listed) {
     if (sound.size() >= group_size_) found_.on_few_machines.push_back(group.id);
   }
   find_needed_servers(listed, report, sound);
-  group.has_majority = report.serving() || voting > report.voters_size() / 2;
+  group.has_majority = report.serving() ||
+                       (voting > report.voters_size() / 2 && !is_election_overdue(listed, report));
   const auto has_stopped = [&](const auto& each) {
     return each.second->may_lack_commits() && balance::names(listed, each.first);
   };
@@ -213,6 +217,9 @@ void Summary::add_group(const pb::Directory::Group& listed) {
     return found_.halted.push_back(group.id);
   }
   if (group.needs_salvage()) return found_.damaged.push_back(group.id);
+  if (const Addresses forked = forked_members(group); !report.serving() && !forked.empty()) {
+    return found_.forked[{group.best_copy, forked, group.has_majority}].push_back(group.id);
+  }
   if (group.may_lack_commits) return explain_missing_commits(group.id, report);
   if (const Addresses dead = awaited_former_voters(listed, report);
       !group.has_majority && !dead.empty()) {
@@ -229,6 +236,37 @@ bool Summary::is_long_without_leader(const pb::Directory::Group& listed) {
     const auto found = replicas.find(PeerId{member});
     return found != replicas.end() && 1ms * found->second->leaderless_ms() >= kLongestRecovery;
   });
+}
+
+// Voters of two histories count no votes of each other, and no report says who has which. So if a
+// voter that could settle the matter is down or cannot recover, the rest are taken for a majority
+// only for as long as an election may take.
+bool Summary::is_election_overdue(const pb::Directory::Group& listed,
+                                  const pb::ReplicaReport& best) {
+  const Replicas& replicas = replicas_[GroupId{listed.id()}];
+  bool lacks_a_voter = false;
+  for (const uint64_t voter : best.voters()) {
+    lacks_a_voter |= !is_up(voter);
+    const auto found = replicas.find(PeerId{voter});
+    if (found == replicas.end()) continue;
+    if (1ms * found->second->leaderless_ms() < kLongestRecovery) return false;
+    lacks_a_voter |= found->second->may_lack_commits();
+  }
+  return lacks_a_voter;
+}
+
+// The members that have given up on the best log, though no copy is known to have lost anything.
+Addresses Summary::forked_members(const ClusterStatus::Group& group) {
+  if (group.voters < 2) return {};
+  Addresses forked;
+  for (const auto& [server, replica] : replicas_[group.id]) {
+    const std::string address = address_of(raw(server));
+    if (replica->refilling() || replica->halted()) return {};
+    if (replica->may_lack_commits() && group.names(address)) forked.push_back(address);
+  }
+  if (std::ranges::count(forked, group.best_copy) != 0) return {};
+  std::ranges::sort(forked);
+  return forked;
 }
 
 size_t Summary::count_machines(const std::set<PeerId>& servers) const {
@@ -296,6 +334,12 @@ void Summary::explain_missing_commits(GroupId id, const pb::ReplicaReport& best)
   if (best.voters_size() == 1 && std::ranges::count(forgetful, address_of(best.voters(0))) == 0) {
     return found_.lone_voters[address_of(best.voters(0))].push_back(id);
   }
+  if (forgetful.empty()) {
+    for (const auto& [server, replica] : replicas_[id]) {
+      if (replica->may_lack_commits()) forgetful.push_back(address_of(raw(server)));
+    }
+    std::ranges::sort(forgetful);
+  }
   found_.forgetful[forgetful].push_back(id);
 }
 
@@ -355,6 +399,8 @@ void Summary::find_waits(const pb::Directory::Group& listed, const pb::ReplicaRe
   for (const auto& [server, replica] : replicas_[id]) {
     if (replica->superseded()) continue;
     if (!replica->recovering() || std::ranges::count(best.demoted(), raw(server)) != 0) continue;
+    // The group has gone on without this server, so its copy will never catch up.
+    if (best.serving() && !balance::names(listed, server)) continue;
     const Addresses down = those_down(replica->waiting_for());
     found_.recovering[{address_of(raw(server)), down, !down.empty() && replica->refilling()}]
         .push_back(id);
@@ -390,19 +436,41 @@ void Summary::find_lack_of_room(pb::Directory directory,
   if (!balance::is_well_formed(directory)) return;
   balance::Capacities capacities;
   for (const auto& [server, answer] : answers) capacities[server] = answer.replica_capacity();
-  const balance::Layout layout(
-      directory, balance::Settings().groups_per_server,
-      [&](PeerId server) { return is_up(raw(server)); }, capacities);
+  const auto works = [&](PeerId server) {
+    return is_up(raw(server)) && !found_.stuck.contains(address_of(raw(server)));
+  };
+  const balance::Layout layout(directory, balance::Settings().groups_per_server, works, capacities);
+  found_.lacks_group_numbers = layout.lacks_group_numbers();
   for (const PeerId server : layout.emptiest_first()) {
     if (layout.is_overfull(server)) found_.overfull.push_back(address_of(raw(server)));
   }
   for (const pb::Directory::Group& group : directory.groups()) {
+    find_crowded_zone(group, layout);
     for (const PeerId member : balance::members_of(group)) {
       const bool is_wanted = is_up(raw(member)) && !layout.is_draining(member);
-      if (is_wanted || !layout.lacks_room_for(group, member)) continue;
-      found_.irreplaceable.insert(address_of(raw(member)));
+      if (is_wanted) continue;
+      if (layout.lacks_room_for(group, member)) {
+        found_.irreplaceable.insert(address_of(raw(member)));
+      } else if (is_up(raw(member)) && !layout.has_successor_for(group, member)) {
+        found_.undrainable.insert(address_of(raw(member)));
+      }
     }
   }
+}
+
+// A zone that is too small for a replica of every group is no fault, and gets only the note.
+void Summary::find_crowded_zone(const pb::Directory::Group& listed, const balance::Layout& layout) {
+  const balance::Members members = balance::members_of(listed);
+  const auto misplaced = std::ranges::find_if(
+      members, [&](PeerId member) { return layout.is_misplaced(listed, member); });
+  if (misplaced == members.end()) return;
+  // Members that share a machine have a note of their own.
+  if (count_machines({members.begin(), members.end()}) < members.size()) return;
+  const GroupId id{listed.id()};
+  found_.in_few_zones.push_back(id);
+  std::vector<GroupId>& lacking = status_.under_replicated;
+  if (layout.lacks_room_for(listed, *misplaced) || std::ranges::binary_search(lacking, id)) return;
+  lacking.insert(std::ranges::lower_bound(lacking, id), id);
 }
 
 std::string Summary::address_of(uint64_t server) const {

@@ -68,7 +68,8 @@ std::optional<ClusterStatus> Survey::conclude() {
   asked_at_.reset();
   first_due_ = kNever;
   newest_version_ = directory_.version();
-  return summarise(directory_, std::exchange(answers_, {}));
+  last_answers_ = std::exchange(answers_, {});
+  return summarise(directory_, last_answers_);
 }
 
 bool Survey::found_no_cluster() const {

@@ -30,6 +30,8 @@ class Survey {
   std::optional<ClusterStatus> conclude();
 
   const pb::Directory& directory() const { return directory_; }
+  // What the servers said in the last round that was concluded.
+  const std::map<PeerId, pb::ServerStatus>& last_answers() const { return last_answers_; }
   bool found_cluster() const { return directory_.version() != 0; }
   // Whether servers answer, and either none that does belongs to a cluster, or they belong to two.
   bool found_no_cluster() const;
@@ -53,6 +55,7 @@ class Survey {
   uint32_t activity_seconds_ = 0;
   uint32_t most_keys_per_second_ = 0;
   pb::Directory directory_;
+  std::map<PeerId, pb::ServerStatus> last_answers_;
   const Instant began_;
   // The first round ends by this time, so that its answers are reported however short the
   // operator's timeout is, unless it is held up.

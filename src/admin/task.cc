@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "admin/headway.h"
 #include "balance/layout.h"
 
 namespace roamtree::admin {
@@ -11,6 +12,8 @@ namespace {
 
 // A group that has no leader for longer than this has an outage (home/outage_tracker.h).
 constexpr Duration kLongestElection = 2s;
+// An objection that the planner expects to pass counts as a refusal after this long.
+constexpr Duration kLongestObjection = 6s;
 
 class StatusTask final : public AdminTask {
  public:
@@ -96,9 +99,7 @@ class DrainTask final : public AdminTask {
 
   void receive(PeerId /*from*/, const pb::ControlMessage& message) override {
     if (message.verdict().kind() == pb::Verdict::DONE) accepted_ = true;
-    if (message.verdict().kind() == pb::Verdict::REFUSED) {
-      finish(Outcome::kBadInput, message.verdict().reason());
-    }
+    if (message.has_verdict()) heed_planner(message.verdict());
   }
 
   void surveyed(const ClusterStatus& status) override {
@@ -113,13 +114,14 @@ class DrainTask final : public AdminTask {
         status.groups, [&](const ClusterStatus::Group& group) { return group.names(address_); });
     if (held == 0) return finish(Outcome::kDone, address_ + " is drained, and safe to stop.");
     if (std::exchange(held_, held) == held) return;
-    progressed();
+    if (headway_.note_left(held)) progressed();
     if (progress_) progress_(fmt::format("Replicas left on {}: {}", address_, held));
   }
 
   AdminResult give_up() const override {
     if (!context_.survey.found_cluster()) return AdminTask::give_up();
     if (!asked_) return {Outcome::kRefused, "Group 0 has no leader; see `roamtree status`."};
+    if (!objection().empty()) return {Outcome::kUnknown, objection()};
     return {Outcome::kUnknown,
             fmt::format("{} is not empty yet. Run this again to wait for it, or see "
                         "`roamtree status`.",
@@ -132,6 +134,7 @@ class DrainTask final : public AdminTask {
   bool asked_ = false;
   bool accepted_ = false;
   ptrdiff_t held_ = 0;
+  Headway headway_;
 };
 
 }  // namespace
@@ -158,6 +161,15 @@ void AdminTask::finish(Outcome outcome, std::string message) {
 
 pb::ControlMessage& AdminTask::message_to(const std::string& address) const {
   return *context_.transport.to(context_.transport.introduce(address)).add_control();
+}
+
+void AdminTask::heed_planner(const pb::Verdict& verdict) {
+  const Instant now = context_.clock.now();
+  objection_ = verdict.reason();
+  objection_since_ = objection_.empty() ? kNever : std::min(objection_since_, now);
+  if (verdict.kind() == pb::Verdict::REFUSED || objection_since_ <= now - kLongestObjection) {
+    finish(Outcome::kBadInput, objection_);
+  }
 }
 
 bool AdminTask::awaits_election(const ClusterStatus& status) {

@@ -43,6 +43,8 @@ class AdminTask {
   Instant deadline() const { return progressed_at_ + context_.settings.timeout; }
 
  protected:
+  // Puts off the deadline. Work that can be undone and repeated without end must not lead here each
+  // time; see admin/headway.h.
   void progressed() { progressed_at_ = context_.clock.now(); }
   // Sets the task's result. Later calls are ignored.
   void finish(Outcome outcome, std::string message);
@@ -51,11 +53,17 @@ class AdminTask {
   // That is so for a short time only, and not if some group is known to stay without a leader.
   bool awaits_election(const ClusterStatus& status);
   bool has_awaited_election() const { return election_due_ != kNever; }
+  // Finishes the task if the planner refuses its request, or goes on objecting to it.
+  void heed_planner(const pb::Verdict& verdict);
+  // Why the planner has not accepted the request yet, or "".
+  const std::string& objection() const { return objection_; }
 
   const Context context_;
 
  private:
   Instant progressed_at_;
+  std::string objection_;
+  Instant objection_since_ = kNever;
   Instant election_due_ = kNever;
   std::optional<AdminResult> result_;
 };

@@ -44,6 +44,7 @@ class VerifyTask final : public AdminTask {
     std::map<PeerId, pb::AuditAnswer> answers;
   };
 
+  bool should_ignore(const ClusterStatus& status);
   void inspect_from(const std::string& key);
   void inspected(const std::string& from, const pb::Inspection& inspection);
   void begin_audits();
@@ -66,16 +67,42 @@ class VerifyTask final : public AdminTask {
   bool tree_checked_ = false;
   std::map<GroupId, Audit> audits_;
   std::set<GroupId> audited_;
+  // A group is audited again whenever a member has missed a survey, which may never stop happening.
+  // So only its first audit is progress.
+  std::set<GroupId> ever_audited_;
   // The groups that lack a sound replica as of the last survey, and those that did at their audits.
   std::set<GroupId> lacking_;
   std::set<GroupId> partly_audited_;
   // Since when every survey has found a replica down or being copied.
   Instant left_out_since_ = kNever;
+  // Since when every survey has missed a server that answers other questions.
+  Instant crowded_out_since_ = kNever;
+  // The last survey was ignored, so the command cannot succeed before the next.
+  bool awaits_survey_ = false;
   StoreCheck stores_{context_};
   OwnershipCheck ownership_{context_};
 };
 
+// A server that is short of time drops some questions, so this command's audits can crowd out its
+// survey. If that server counted as down, its groups would be audited again, with the same effect.
+bool VerifyTask::should_ignore(const ClusterStatus& status) {
+  const auto is_busy = [&](const ClusterStatus::Server& server) {
+    const PeerId id = server_id(server.address);
+    return !server.up && !context_.transport.is_down(id) &&
+           context_.transport.silence_of(id) < context_.settings.answer_timeout;
+  };
+  if (!tree_checked_ || std::ranges::none_of(status.servers, is_busy)) {
+    crowded_out_since_ = kNever;
+    return false;
+  }
+  const Instant now = context_.clock.now();
+  crowded_out_since_ = std::min(crowded_out_since_, now);
+  return now < crowded_out_since_ + context_.settings.timeout / kWaitsForAServerInTimeout;
+}
+
 void VerifyTask::surveyed(const ClusterStatus& status) {
+  awaits_survey_ = should_ignore(status);
+  if (awaits_survey_) return;
   if (replicas_.empty()) inspect_from("");
   std::set<std::string> down;
   for (const ClusterStatus::Server& server : status.servers) {
@@ -98,6 +125,8 @@ void VerifyTask::surveyed(const ClusterStatus& status) {
         up.push_back(member);
       }
     }
+    // Where a group's replicas are placed says nothing of their soundness.
+    if (std::cmp_greater_equal(group.healthy_replicas, status.replicas)) lacking_.erase(group.id);
     if (up.size() < group.members.size()) lacking_.insert(group.id);
     if (up.size() < group.members.size() && audited_.contains(group.id)) {
       partly_audited_.insert(group.id);
@@ -160,7 +189,7 @@ void VerifyTask::finish_if_done() {
                                             "Run `roamtree rescue` to give each key one owner.",
                                             disputes));
   }
-  if (!tree_checked_ || !audits_.empty() || !stores_.is_done()) return;
+  if (!tree_checked_ || !audits_.empty() || !stores_.is_done() || awaits_survey_) return;
   if (partly_audited_.empty()) return finish(Outcome::kDone, findings());
   // A server may miss one survey, and a copy may end in a moment. But either may take hours.
   const int waits = servers_down_ != 0 ? kWaitsForAServerInTimeout : kWaitsForACopyInTimeout;
@@ -181,6 +210,7 @@ std::string VerifyTask::findings() const {
     message += fmt::format(" Replicas that are still being copied, and were left out: {}.",
                            incomplete_replicas_);
   }
+  if (awaits_survey_) message += " But a server has not told its status; run this again.";
   if (!partly_audited_.empty()) {
     message += fmt::format(" But {} of the groups lack a sound replica; see `roamtree status`.",
                            partly_audited_.size());
@@ -230,8 +260,10 @@ void VerifyTask::receive(PeerId from, const pb::ControlMessage& message) {
   if (lacking_.contains(group)) partly_audited_.insert(group);
   audits_.erase(audit);
   audited_.insert(group);
-  report(
-      fmt::format("Compared the replicas of {} of {} groups", audited_.size(), replicas_.size()));
+  if (ever_audited_.insert(group).second) {
+    report(
+        fmt::format("Compared the replicas of {} of {} groups", audited_.size(), replicas_.size()));
+  }
   begin_audits();
 }
 

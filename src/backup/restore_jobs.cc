@@ -13,9 +13,10 @@ using Mode = RestoreWish::Mode;
 using Purpose = RestoreWish::Purpose;
 using Verdict = RestorePlan::Verdict;
 
-// These allow for one backup that is restored in many parts at once.
+// This allows for one backup that is restored in many parts at once.
 constexpr int kMostOpenJobs = 64;
-constexpr int kMostEndedJobs = 64;
+// As long as groups keep request IDs.
+constexpr uint64_t kRecentMs = 600'000;
 
 struct Judgement {
   Verdict verdict;
@@ -144,10 +145,12 @@ Judgement judge(const pb::RestoreRecord& record, const RestoreWish& wish,
   const auto is_later = [&](const Job& job) {
     return overlaps(job) && job.phase() != Job::FOLLOWING && job.fence() > wish.fence_at_start;
   };
+  const auto is_rival = [&](const Job& ended) { return is_later(ended) && !is_summary(ended); };
   if (facts.era > wish.era_at_start || find_in(record.jobs(), is_later) != nullptr ||
-      find_in(record.ended(), is_later) != nullptr) {
+      find_in(record.ended(), is_rival) != nullptr) {
     return {Verdict::kBegunMeanwhile};
   }
+  if (find_in(record.ended(), is_later) != nullptr) return {Verdict::kTooManyMeanwhile};
   if (const Job* standby = exclusive_job_in(record);
       standby != nullptr && (overlaps(*standby) || wish.purpose == Purpose::kNewStandby ||
                              asks_to_take_over(wish, *standby))) {
@@ -187,17 +190,80 @@ void forget_rows(Job& ended) {
   ended.clear_series();
 }
 
-// The two oldest become one, which forbids all that either did.
-void join_oldest(google::protobuf::RepeatedPtrField<Job>& ended) {
-  const Job& oldest = ended[0];
-  Job& next = ended[1];
-  next.set_low(std::min(oldest.low(), next.low()));
-  if (lower_high(oldest.high(), next.high()) == next.high()) next.set_high(oldest.high());
-  next.set_fence(std::max(oldest.fence(), next.fence()));
-  next.set_is_exclusive(oldest.is_exclusive() || next.is_exclusive());
-  if (oldest.cluster() != next.cluster()) next.clear_cluster();
-  forget_rows(next);
-  ended.DeleteSubrange(0, 1);
+Job& end_job(const Job& job, pb::RestoreRecord& record, uint64_t now_ms) {
+  Job& ended = *record.add_ended();
+  ended.set_low(job.low());
+  ended.set_high(job.high());
+  ended.set_fence(job.fence());
+  ended.set_phase(Job::ENDING);
+  ended.set_cluster(job.cluster());
+  ended.set_is_exclusive(job.is_exclusive());
+  ended.set_replaces(job.replaces());
+  ended.set_series(job.series());
+  ended.set_next_number(job.next_number());
+  ended.set_time_ms(job.time_ms());
+  ended.set_fed_ms(now_ms);
+  take_keys(keys_of(ended), record);
+  return ended;
+}
+
+// How many jobs it counts as. This bounds the record's bytes, and those of the groups' bars.
+size_t weight_of(const Job& job) {
+  return 1 + (job.low().size() + job.high().size()) / kBoundBytesPerJob;
+}
+
+bool has_finished_keys_for(const Job& ended, const Job& job) {
+  return job.id() != 0 && ended.fence() >= job.id() &&
+         (ended.replaces() || have_one_instant(ended, job)) &&
+         first_keys_of(job).overlaps(keys_of(ended));
+}
+
+// An ended job's `fed_ms` is when it ended. The time may have been set back since.
+bool must_stay_exact(const Job& ended, const pb::RestoreRecord& record, uint64_t now_ms) {
+  const uint64_t age_ms = std::max(now_ms, ended.fed_ms()) - std::min(now_ms, ended.fed_ms());
+  const auto needs_it = [&](const Job& job) { return has_finished_keys_for(ended, job); };
+  return (ended.fed_ms() != 0 && age_ms < kRecentMs) ||
+         std::ranges::any_of(record.jobs(), needs_it);
+}
+
+bool is_overfull(const pb::RestoreRecord& record, uint64_t now_ms) {
+  size_t weight = 0;
+  for (const Job& job : record.jobs()) weight += weight_of(job);
+  for (const Job& ended : record.ended()) {
+    if (must_stay_exact(ended, record, now_ms)) weight += weight_of(ended);
+  }
+  return weight > kMostExactJobs;
+}
+
+// The summary then forbids all that either did.
+void add_to_summary(const Job& ended, Job& summary) {
+  summary.set_low(std::min(ended.low(), summary.low()));
+  if (lower_high(ended.high(), summary.high()) == summary.high()) summary.set_high(ended.high());
+  summary.set_fence(std::max(ended.fence(), summary.fence()));
+  summary.set_is_exclusive(ended.is_exclusive() || summary.is_exclusive());
+  if (ended.cluster() != summary.cluster()) summary.clear_cluster();
+  forget_rows(summary);
+  summary.clear_fed_ms();
+  summary.set_phase(Job::RESTORING);
+}
+
+void summarise_oldest(pb::RestoreRecord& record, uint64_t now_ms) {
+  google::protobuf::RepeatedPtrField<Job> all;
+  all.Swap(record.mutable_ended());
+  size_t weight = 0;
+  for (const Job& ended : all) weight += is_summary(ended) ? 0 : weight_of(ended);
+  Job* summary = nullptr;
+  for (const Job& ended : all) {
+    if (!is_summary(ended)) {
+      if (weight <= kMostExactJobs || must_stay_exact(ended, record, now_ms)) {
+        *record.add_ended() = ended;
+        continue;
+      }
+      weight -= weight_of(ended);
+    }
+    if (summary == nullptr) summary = &(*record.add_ended() = ended);
+    add_to_summary(ended, *summary);
+  }
 }
 
 }  // namespace
@@ -240,6 +306,10 @@ RestorePlan plan_restore(const pb::RestoreRecord& record, const RestoreWish& wis
   take_keys(keys_of(plan.job), plan.record);
   *plan.record.add_jobs() = plan.job;
   plan.record.set_last_fence(plan.job.fence());
+  // Whoever only goes on with a job, or takes its place, has that job's room.
+  if (plan.record.jobs_size() > record.jobs_size() && is_overfull(plan.record, facts.now_ms)) {
+    return {.verdict = Verdict::kTooManyRecent, .record = record};
+  }
   if (plan.record.jobs_size() <= kMostOpenJobs) return plan;
   return {.verdict = Verdict::kTooManyJobs, .job = record.jobs(0), .record = record};
 }
@@ -270,8 +340,7 @@ KeyRanges keys_left_to(const pb::Restore& listed, const pb::RestoreRecord& recor
 KeyRanges keys_finished_for(const Job& job, const pb::RestoreRecord& record) {
   KeyRanges keys;
   for (const Job& ended : record.ended()) {
-    if (job.id() == 0 || ended.fence() < job.id()) continue;
-    if (ended.replaces() || have_one_instant(ended, job)) keys = union_of(keys, {keys_of(ended)});
+    if (has_finished_keys_for(ended, job)) keys = union_of(keys, {keys_of(ended)});
   }
   return intersection_of(keys, {first_keys_of(job)});
 }
@@ -296,31 +365,21 @@ pb::RestoreRecord with_job(pb::RestoreRecord record, uint64_t fence, const Job& 
   return record;
 }
 
-pb::RestoreRecord with_job_ended(pb::RestoreRecord record, uint64_t fence) {
+pb::RestoreRecord with_job_ended(pb::RestoreRecord record, uint64_t fence, uint64_t now_ms) {
   const Job* job = job_of(record, fence);
   if (job == nullptr) return record;
-  Job& ended = *record.add_ended();
-  ended.set_low(job->low());
-  ended.set_high(job->high());
-  ended.set_fence(fence);
-  ended.set_phase(Job::ENDING);
-  ended.set_cluster(job->cluster());
-  ended.set_is_exclusive(job->is_exclusive());
-  ended.set_replaces(job->replaces());
-  ended.set_series(job->series());
-  ended.set_next_number(job->next_number());
-  ended.set_time_ms(job->time_ms());
-  take_keys(keys_of(ended), record);
-  if (record.ended_size() > kMostEndedJobs) join_oldest(*record.mutable_ended());
+  end_job(*job, record, now_ms);
+  summarise_oldest(record, now_ms);
   return record;
 }
 
 pb::RestoreRecord with_job_given_up(pb::RestoreRecord record, uint64_t fence,
-                                    const RestorePlan& plan) {
-  if (job_of(record, fence) == nullptr) return record;
-  record = with_job_ended(std::move(record), fence);
-  forget_rows(*record.mutable_ended()->rbegin());
+                                    const RestorePlan& plan, uint64_t now_ms) {
+  const Job* job = job_of(record, fence);
+  if (job == nullptr) return record;
+  forget_rows(end_job(*job, record, now_ms));
   record.mutable_jobs()->Add(plan.superseded.begin(), plan.superseded.end());
+  summarise_oldest(record, now_ms);
   return record;
 }
 

@@ -31,6 +31,10 @@
 //    cluster's backup has been restored, nor in a cluster that has been a standby or been rescued.
 //  - A rescue drops every open job, since it may have lost rows that those had stored. It may have
 //    lost the record too, so it stops every process that had started.
+//  - The record has the exact keys of the last kMostExactJobs jobs. Those include all that ended in
+//    the last ten minutes, whose bars the groups still keep (group/group_time.h), and all whose
+//    keys the repeat of an open job must leave out. A job is refused if it leaves no room for that.
+//    Older jobs become one *summary*, which also spans the keys between theirs.
 //
 // Below the level kRestoreJobs, group 0 records only a standby, with no phase, and only a standby's
 // processes have fences. The groups list the other restores, and a repeat makes a job of one.
@@ -45,6 +49,10 @@
 #include "proto/walk.pb.h"
 
 namespace roamtree::backup {
+
+inline constexpr size_t kMostExactJobs = 1000;
+// A job counts once more for each so many bytes in the two bounds of its range.
+inline constexpr size_t kBoundBytesPerJob = 100;
 
 // What a command asks for.
 struct RestoreWish {
@@ -73,6 +81,8 @@ struct RestoreFacts {
   uint64_t highest_fence = 0;
   // Whether the range holds no key.
   bool is_empty = false;
+  // Group 0's time.
+  uint64_t now_ms = 0;
 };
 
 struct RestorePlan {
@@ -88,6 +98,9 @@ struct RestorePlan {
     kBegunMeanwhile,
     kUnfinished,
     kTooManyJobs,
+    kTooManyRecent,
+    // The summary has jobs that began after the command, and one of them may be a rival.
+    kTooManyMeanwhile,
     kIsStandby,
     kStandbyOfOtherFolder,
     kStandbyOfOtherKeys,
@@ -114,6 +127,9 @@ RestorePlan plan_restore(const pb::RestoreRecord& record, const RestoreWish& wis
 bool asks_to_take_over(const RestoreWish& wish, const pb::RestoreJob& standby);
 
 inline KeyRange keys_of(const pb::RestoreJob& job) { return {job.low(), job.high()}; }
+inline bool is_summary(const pb::RestoreJob& ended) {
+  return ended.phase() != pb::RestoreJob::ENDING;
+}
 // Null if the process with this fence has been superseded, or has ended its job.
 const pb::RestoreJob* job_of(const pb::RestoreRecord& record, uint64_t fence);
 // The standby, or the job that is replacing it. Null if there is neither.
@@ -127,9 +143,9 @@ std::vector<pb::RestoreJob> rests_beside(const pb::RestoreJob& job,
                                          const pb::RestoreRecord& record);
 // These three change the job that has this fence, if any.
 pb::RestoreRecord with_job(pb::RestoreRecord record, uint64_t fence, const pb::RestoreJob& job);
-pb::RestoreRecord with_job_ended(pb::RestoreRecord record, uint64_t fence);
+pb::RestoreRecord with_job_ended(pb::RestoreRecord record, uint64_t fence, uint64_t now_ms);
 pb::RestoreRecord with_job_given_up(pb::RestoreRecord record, uint64_t fence,
-                                    const RestorePlan& plan);
+                                    const RestorePlan& plan, uint64_t now_ms);
 // What a BAR_DATES write names to raise the job's fence, or to release its keys.
 pb::Restore bar_of(const pb::RestoreJob& job, bool releases);
 

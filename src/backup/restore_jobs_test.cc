@@ -27,7 +27,8 @@ RestoreWish of_folder(RestoreWish::Mode mode, uint64_t latest, const KeyRange& k
 
 class RestoreJobs : public testing::Test {
  protected:
-  RestorePlan claim(RestoreWish wish, const RestoreFacts& facts = {}) {
+  RestorePlan claim(RestoreWish wish, RestoreFacts facts = {}) {
+    facts.now_ms = now_ms;
     wish.fence_at_start = record.last_fence();
     RestorePlan plan = plan_restore(record, wish, facts, /*random=*/0);
     record = plan.record;
@@ -35,10 +36,15 @@ class RestoreJobs : public testing::Test {
   }
   void run(const RestoreWish& wish, const RestoreFacts& facts = {}) {
     const uint64_t fence = claim(wish, facts).job.fence();
-    record = with_job_ended(record, fence);
+    record = with_job_ended(record, fence, now_ms);
+  }
+  static RestoreWish replacement_of(size_t event) {
+    const std::string name = "e" + std::to_string(10'000 + event);
+    return of_folder(kReplace, 1, {name + "/", name + "0"});
   }
 
   pb::RestoreRecord record;
+  uint64_t now_ms = 1'000'000;
 };
 
 TEST_F(RestoreJobs, ARepeatKeepsItsInstantButNoOtherRestoreTakesThat) {
@@ -63,14 +69,14 @@ TEST_F(RestoreJobs, ARepeatOfOneThatHadStoredAllOnlyEndsIt) {
   record = with_job(record, job.fence(), job);
   const RestorePlan repeat = claim(of_folder(kIntoEmpty, 2));
   EXPECT_EQ(repeat.verdict, Verdict::kEnd);
-  record = with_job_ended(record, repeat.job.fence());
+  record = with_job_ended(record, repeat.job.fence(), now_ms);
   EXPECT_EQ(claim(of_folder(kIntoEmpty, 1)).verdict, Verdict::kHoldsKeys);
 }
 
 TEST_F(RestoreJobs, AJobThatGivesUpLeavesTheOneThatItSupersededUnfinished) {
   const RestorePlan first = claim(of_folder(kIntoEmpty, 1), {.is_empty = true});
   const RestorePlan second = claim(of_folder(kIntoEmpty, 1), {.is_empty = true});
-  record = with_job_given_up(record, second.job.fence(), second);
+  record = with_job_given_up(record, second.job.fence(), second, now_ms);
   const RestorePlan repeat = claim(of_folder(kIntoEmpty, 2));
   EXPECT_EQ(repeat.verdict, Verdict::kResume);
   EXPECT_EQ(repeat.job.id(), first.job.id());
@@ -127,9 +133,43 @@ TEST_F(RestoreJobs, ATakeoverIsRememberedThroughAnyNumberOfLaterRestores) {
   run(of_folder(kReplace, 1, {"m", ""}));
   RestoreWish other = of_folder(kReplace, 1, {"a", "b"});
   other.job.set_cluster(7);
-  for (int count = 0; count < 100; count++) run(other);
-  EXPECT_LT(record.ended_size(), 100);
+  for (size_t count = 0; count < kMostExactJobs + 36; count++, now_ms += 1000) run(other);
+  EXPECT_EQ(record.ended_size(), kMostExactJobs + 1);
   EXPECT_EQ(claim(of_folder(kReplace, 1, {"x", ""}, Purpose::kFeed)).verdict, Verdict::kMayBeLive);
+}
+
+TEST_F(RestoreJobs, ASlowOneIsRefusedForOtherKeysOnlyBeyondTheLimitAndIsToldSo) {
+  RestoreWish slow = replacement_of(1);
+  const auto verdict = [&] { return plan_restore(record, slow, {.now_ms = now_ms}, 0).verdict; };
+  for (size_t count = 0; count < kMostExactJobs; count++, now_ms += 1000)
+    run(replacement_of(2 * count));
+  EXPECT_EQ(verdict(), Verdict::kBegin);
+  for (const size_t event : {5000, 5001}) run(replacement_of(event));
+  EXPECT_EQ(verdict(), Verdict::kTooManyMeanwhile);
+  slow = replacement_of(4);
+  EXPECT_EQ(verdict(), Verdict::kBegunMeanwhile);
+}
+
+TEST_F(RestoreJobs, BeyondTheLimitOnlyARepeatRunsUntilTenMinutesHavePassed) {
+  claim(replacement_of(0));
+  for (size_t event = 1; event < kMostExactJobs; event++) run(replacement_of(event));
+  EXPECT_EQ(record.ended_size(), kMostExactJobs - 1);
+  now_ms += 599'999;
+  EXPECT_EQ(claim(replacement_of(5000)).verdict, Verdict::kTooManyRecent);
+  EXPECT_EQ(claim(replacement_of(0)).verdict, Verdict::kBegin);
+  now_ms++;
+  EXPECT_EQ(claim(replacement_of(5000)).verdict, Verdict::kBegin);
+}
+
+TEST_F(RestoreJobs, ARepeatLeavesOutReplacedKeysAfterAnyNumberOfOtherRestores) {
+  const RestoreWish whole = of_folder(kOnlyAbsent, 1, {"m", "x"});
+  claim(whole);
+  run(of_folder(kReplace, 2, {"m", "n"}));
+  for (size_t event = 0; event < kMostExactJobs + 10; event++, now_ms += 1000)
+    run(replacement_of(event));
+  EXPECT_EQ(record.ended_size(), kMostExactJobs + 1);
+  const RestorePlan repeat = claim(whole);
+  EXPECT_EQ(keys_finished_for(repeat.job, record), (KeyRanges{{"m", "n"}}));
 }
 
 TEST_F(RestoreJobs, AClusterThatHasRestoredOnlyItsOwnBackupsMayBecomeAStandby) {

@@ -31,6 +31,7 @@ void ClusterView::hear(const pb::Report& report, const pb::Directory& directory,
             .load = sane(report.load().load()),
             .work = sane(report.load().work()),
             .stolen = std::clamp(sane(report.stolen()), stolen_before, 1.0F),
+            .is_stuck = report.stuck(),
             .replica_capacity = report.replica_capacity(),
             .directory_version = report.directory_version(),
             .reported_at = now};

@@ -29,6 +29,7 @@ class ClusterView {
     float work = 0;
     // As in StolenShares. It rises at once, and falls slowly.
     float stolen = 0;
+    bool is_stuck = false;
     uint32_t replica_capacity = 0;
     std::optional<uint64_t> free_bytes;
     uint64_t directory_version = 0;

@@ -47,12 +47,13 @@ TEST(FoundCluster, PlacesFiveReplicasHoweverZonesAreNamed) {
 class FiveReplicas : public PlannerTest {
  protected:
   void change_to(int replicas) {
-    run_until(
-        [&] { return planner->set_replicas(replicas, directory).kind() == pb::Verdict::DONE; });
+    run_until([&] {
+      return planner->requests().set_replicas(replicas, directory).kind() == pb::Verdict::DONE;
+    });
     settle(settings.repair_after);
   }
   std::string refusal_of(int replicas) {
-    return planner->set_replicas(replicas, directory).reason();
+    return planner->requests().set_replicas(replicas, directory).reason();
   }
 };
 
@@ -104,7 +105,7 @@ TEST_F(FiveReplicas, ADeadMemberIsTheFirstToGoOnTheWayBack) {
   const PeerId dead = server_at(0);
   stop(dead);
   run_for(2s);
-  planner->set_replicas(3, directory);
+  planner->requests().set_replicas(3, directory);
   EXPECT_LT(run_until([&] { return !holds_anything(dead); }), 10s);
 }
 

@@ -72,6 +72,15 @@ bool names(const pb::Directory::Group& group, PeerId server) {
          std::ranges::count(group.leaving(), raw(server)) != 0;
 }
 
+std::set<PeerId> holders(const pb::Directory& directory) {
+  std::set<PeerId> holding;
+  for (const pb::Directory::Group& group : directory.groups()) {
+    for (const uint64_t member : group.members()) holding.insert(PeerId{member});
+    for (const uint64_t member : group.leaving()) holding.insert(PeerId{member});
+  }
+  return holding;
+}
+
 const pb::Directory::Group* find_group(const pb::Directory& directory, GroupId id) {
   const auto& groups = directory.groups();
   const auto found = std::partition_point(groups.begin(), groups.end(),
@@ -288,9 +297,13 @@ int Layout::most_replicas_in_place_of(const pb::Directory::Group& group, PeerId 
   return may_carry_one ? std::max(most, replicas / (servers - 1) + 1) : most;
 }
 
+bool Layout::has_successor_for(const pb::Directory::Group& group, PeerId member) const {
+  return successor_of(group, member, anybody, /*must_move=*/true) != kNobody;
+}
+
 bool Layout::lacks_room_for(const pb::Directory::Group& group, PeerId member) const {
   return successor_of(group, member, anybody, /*must_move=*/false) == kNobody &&
-         successor_of(group, member, anybody, /*must_move=*/true) != kNobody;
+         has_successor_for(group, member);
 }
 
 PeerId Layout::successor_of(const pb::Directory::Group& group, PeerId member, Filter free,
@@ -298,10 +311,18 @@ PeerId Layout::successor_of(const pb::Directory::Group& group, PeerId member, Fi
   const bool is_exempt = must_move || GroupId{group.id()} == kTopGroup;
   const int most = most_replicas_in_place_of(group, member);
   const Need need{.size = group.members_size(), .bytes = disk_use_.bytes_of(group)};
-  return best_host(members_except(group, member), need, [&](PeerId server) {
+  const Members others = members_except(group, member);
+  const auto can_take = [&](PeerId server) {
     const bool has_room = replicas_on(server) < most && has_memory_for(server, 1);
-    return server != member && (is_exempt || has_room) && free(server);
-  });
+    return server != member && (is_exempt || has_room);
+  };
+  // A stalled replica is not passed from one server on probation to the next.
+  const bool may_try_any =
+      is_draining(member) || (servers_.at(member).present && is_misplaced(group, member));
+  const bool needs_last_resort =
+      !on_probation_.empty() && may_try_any && best_host(others, need, can_take) == kNobody;
+  return best_of(needs_last_resort ? on_probation_ : usable_, others, need,
+                 [&](PeerId server) { return can_take(server) && free(server); });
 }
 
 bool Layout::is_misplaced(const pb::Directory::Group& group, PeerId member) const {
@@ -319,9 +340,7 @@ std::optional<Layout::Move> Layout::move_from(pb::Directory::Group& group, PeerI
 
 std::optional<Layout::Move> Layout::move_to_draining(pb::Directory::Group& group, PeerId member,
                                                      Filter free) const {
-  if (draining_.empty() || successor_of(group, member, anybody, /*must_move=*/true) != kNobody) {
-    return std::nullopt;
-  }
+  if (draining_.empty() || has_successor_for(group, member)) return std::nullopt;
   const int most = most_replicas_in_place_of(group, member);
   const Need need{.size = group.members_size(), .bytes = disk_use_.bytes_of(group)};
   const PeerId host = best_of(draining_, members_except(group, member), need, [&](PeerId server) {
@@ -436,10 +455,18 @@ void Layout::apply(const Move& move) {
   count(group, +1);
 }
 
-void Layout::grow() {
+int Layout::missing_groups() const {
   const int held = staying_groups() - (find_group(directory_, kTopGroup) != nullptr ? 1 : 0);
-  int missing = groups_per_server_ * static_cast<int>(usable_.size()) - held;
-  if (missing <= 0 || directory_.last_group() + missing > kLastGroup) return;
+  return groups_per_server_ * static_cast<int>(usable_.size()) - held;
+}
+
+bool Layout::lacks_group_numbers() const {
+  return missing_groups() > 0 && directory_.last_group() + missing_groups() > kLastGroup;
+}
+
+void Layout::grow() {
+  int missing = missing_groups();
+  if (missing <= 0 || lacks_group_numbers()) return;
   // A new server may be meant to take the place of one that is absent or draining.
   std::map<int, int> awaited_by_domain;
   for (const auto& [id, server] : servers_) {

@@ -15,6 +15,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "balance/disk_use.h"
@@ -38,6 +39,8 @@ using Members = std::vector<PeerId>;
 Members members_of(const pb::Directory::Group& group);
 // Whether the group lists the server, either as a member or as one that is leaving.
 bool names(const pb::Directory::Group& group, PeerId server);
+// The servers that some group names.
+std::set<PeerId> holders(const pb::Directory& directory);
 // Each returns null if the directory has no such entry.
 const pb::Directory::Group* find_group(const pb::Directory& directory, GroupId id);
 const pb::Directory::Server* find_server(const pb::Directory& directory, PeerId id);
@@ -106,10 +109,12 @@ class Layout {
   // full, unless the group `must_move`.
   std::optional<Move> move_from(pb::Directory::Group& group, PeerId member, Filter free,
                                 bool must_move = false) const;
-  // For a lost member that no usable server could stand in for: the move to a server whose drain
+  // For a failed member that no usable server could stand in for: the move to a server whose drain
   // has not ended. That drain cannot end before there is another server anyway.
   std::optional<Move> move_to_draining(pb::Directory::Group& group, PeerId member,
                                        Filter free) const;
+  // Whether some usable server, full or not, could take over a member's replica.
+  bool has_successor_for(const pb::Directory::Group& group, PeerId member) const;
   // Whether some usable server could take over a member's replica, but all that could are full.
   bool lacks_room_for(const pb::Directory::Group& group, PeerId member) const;
   // The best replica for `taker` to take from a server that holds at least two more. The caller
@@ -128,6 +133,8 @@ class Layout {
   // Adds groups until there are `groups_per_server` for each usable server, or until another
   // would leave some server too little room for repairs.
   void grow();
+  // Whether it cannot, since too few of the numbers for groups are unused.
+  bool lacks_group_numbers() const;
 
  private:
   struct Server {
@@ -150,6 +157,7 @@ class Layout {
 
   // Group 0 is among them.
   int staying_groups() const { return directory_.groups_size() - retiring_groups_; }
+  int missing_groups() const;
   int share_or_mean() const;
   int most_replicas_in_place_of(const pb::Directory::Group& group, PeerId member) const;
   // The server for `move_from`, or kNobody.

@@ -9,15 +9,14 @@
 #include <map>
 #include <optional>
 #include <set>
-#include <string>
 #include <tuple>
 #include <vector>
 
 #include "balance/cluster_view.h"
 #include "balance/data_balancer.h"
 #include "balance/layout.h"
-#include "balance/objections.h"
 #include "balance/offers.h"
+#include "balance/requests.h"
 #include "balance/retirement.h"
 #include "balance/settings.h"
 #include "balance/stall_detector.h"
@@ -33,24 +32,11 @@ class Planner {
 
   // In every call, `directory` is the one that group 0 holds.
   pb::PlannerAdvice hear(const pb::Report& report, const pb::Directory& directory, Instant now);
-  // Asks for a server to be emptied. The verdict is PENDING until a plan that marks the server as
-  // draining has been logged.
-  pb::Verdict drain(const std::string& address, const pb::Directory& directory);
-  // Asks for every group to have this many members. The verdict is PENDING until the directory says
-  // so, and the groups then follow in turn. The caller checks the feature level.
-  pb::Verdict set_replicas(int replicas, const pb::Directory& directory);
+  Requests& requests() { return requests_; }
   // Call once a report period. Returns the next directory, if anything should change.
   std::optional<pb::Directory> plan(const pb::Directory& directory, Instant now);
 
  private:
-  // Returns why the request cannot be carried out with these resources, or "".
-  using Objection = absl::FunctionRef<std::string(const Resources&)>;
-  // DONE if the servers that are up can carry a request out. PENDING while it would take one that
-  // has only just fallen silent. A server that is to be `drained` need not be up.
-  pb::Verdict judge(const pb::Directory& directory, Objection objection,
-                    PeerId drained = kNobody) const;
-  pb::Verdict judge_drain(const std::string& address, const pb::Directory& directory) const;
-  pb::Verdict judge_replicas(int replicas, const pb::Directory& directory) const;
   // The highest feature level that every present server offers.
   uint32_t offered_level() const;
 
@@ -58,7 +44,6 @@ class Planner {
   void record_progress(pb::Directory& next) const;
   void admit_servers(pb::Directory& next) const;
   void raise_feature_level(pb::Directory& next) const;
-  void grant_requests(pb::Directory& next);
   std::set<PeerId> find_lost(const pb::Directory& next) const;
   void drop_groups_that_cannot_start(pb::Directory& next);
   void forget(pb::Directory& next, const std::set<PeerId>& lost) const;
@@ -78,10 +63,7 @@ class Planner {
   DataBalancer data_balancer_;
   Offers offers_{cluster_view_};
   Retirement retirement_{settings_, cluster_view_};
-  std::set<std::string> to_drain_;
-  // The drains that this planner has granted within Settings::forget_drained_after, and when.
-  std::map<PeerId, Instant> drained_at_;
-  std::optional<int> wanted_replicas_;
+  Requests requests_{settings_, cluster_view_, stalls_};
   // Since when each group that is not founded has had all its members up, and no leader.
   std::map<GroupId, Instant> leaderless_since_;
   // The last directory version, set of present servers and set of those with memory to spare, for

@@ -445,7 +445,7 @@ TEST_F(PlannerTest, SeparatesServersThatTurnOutToShareAMachine) {
 TEST_F(PlannerTest, DrainsAServerAndForgetsItOnceItHasStopped) {
   start(make_servers(4));
   const PeerId drained = server_at(0);
-  EXPECT_EQ(planner->drain("nowhere:1", directory).kind(), pb::Verdict::REFUSED);
+  EXPECT_EQ(planner->requests().drain("nowhere:1", directory).kind(), pb::Verdict::REFUSED);
   EXPECT_EQ(drain(drained), pb::Verdict::PENDING);
   EXPECT_EQ(drain(server_at(1)), pb::Verdict::PENDING);
   step();

@@ -67,7 +67,7 @@ class PlannerTest : public testing::Test {
   pb::Directory::Server stop(PeerId server) { return up.extract(server).mapped(); }
   void run(const pb::Directory::Server& server) { up[server_id(server.address())] = server; }
   pb::Verdict::Kind drain(PeerId server) {
-    return planner->drain(find_server(directory, server)->address(), directory).kind();
+    return planner->requests().drain(find_server(directory, server)->address(), directory).kind();
   }
 
   // What `--memory-mib 192` allows.

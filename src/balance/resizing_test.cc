@@ -109,7 +109,7 @@ TEST_F(Resizing, ADrainMustLeaveDiskForARepair) {
   // Two servers of a zone could hold its 36,000 pages, and one could not.
   for (const auto& server : servers) disk_pages[id_of(server)] = 30'000;
   run_for(1s);
-  const pb::Verdict verdict = planner->drain(servers[0].address(), directory);
+  const pb::Verdict verdict = planner->requests().drain(servers[0].address(), directory);
   EXPECT_EQ(verdict.kind(), pb::Verdict::REFUSED);
   EXPECT_NE(verdict.reason().find("no room to repair"), std::string::npos);
   fill_groups(500);

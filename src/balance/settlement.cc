@@ -5,6 +5,8 @@
 #include <utility>
 #include <vector>
 
+#include "routing/recency.h"
+
 namespace roamtree::balance {
 namespace {
 
@@ -12,7 +14,9 @@ using Testimony = std::map<GroupId, pb::RescueAnswer>;
 
 struct Claimant {
   GroupId group;
-  uint64_t epoch = 0;
+  routing::Recency recency;
+  // If the group has sealed the keys.
+  std::optional<uint64_t> seal_stamp;
   // The group was not revived and did not go back, so all that it says was committed, and it has
   // forgotten nothing.
   bool is_sound = false;
@@ -44,16 +48,21 @@ Stretches divide(const Testimony& frozen, const routing::Routes& recorded) {
     for (const pb::RescueAnswer::Claim& claim : answer.claims()) {
       stretches.try_emplace(claim.low());
       stretches.try_emplace(claim.high());
+      for (const auto& stamp : claim.stamps()) stretches.try_emplace(stamp.low());
     }
   }
   for (const auto& [group, answer] : frozen) {
     for (const pb::RescueAnswer::Claim& claim : answer.claims()) {
       Claimant claimant{.group = group,
-                        .epoch = claim.epoch(),
+                        .recency = {.epoch = claim.epoch()},
                         .is_sound = !answer.state().revived() && !answer.state().went_back()};
+      if (claim.has_move()) claimant.seal_stamp = claim.seal_stamp();
       for (auto each = stretches.find(claim.low());
            each != stretches.end() && (claim.high().empty() || each->first < claim.high());
            ++each) {
+        for (const auto& stamp : claim.stamps()) {
+          if (stamp.low() == each->first) claimant.recency.stamp = stamp.stamp();
+        }
         claimant.has_successor =
             was_adopted(group, claim, frozen, recorded.find(Position{each->first}));
         each->second.push_back(claimant);
@@ -63,15 +72,24 @@ Stretches divide(const Testimony& frozen, const routing::Routes& recorded) {
   return stretches;
 }
 
-// The later owner has the newer rows, but a revived group's epoch proves nothing: its copy may end
-// in an adoption that was never committed, and that raises the epoch of the slice's neighbours too.
-// So it counts only once the last sound owner is known to have passed the keys on.
+// Whether the keys have gone on to `latest` from the group that `source` sealed them for. That
+// needs no word from the target, which may have been retired or have forgotten them.
+bool have_moved_on(const Claimant& source, const Claimant& latest) {
+  return source.seal_stamp && era_of(latest.recency.epoch) == era_of(source.recency.epoch) &&
+         latest.recency.stamp > *source.seal_stamp + 1;
+}
+
+// The later owner has the newer rows. But a sound group has them on more disks, and may have served
+// them until now, so it yields only if it is known to have passed the keys on.
 GroupId choose_owner(const std::vector<Claimant>& claimants) {
   if (claimants.empty()) return kFirstGroup;
-  const Claimant last_sound = std::ranges::max(
-      claimants, {}, [](const Claimant& each) { return std::pair(each.is_sound, each.epoch); });
-  if (!last_sound.has_successor) return last_sound.group;
-  return std::ranges::max(claimants, {}, &Claimant::epoch).group;
+  const Claimant latest = std::ranges::max(claimants, {}, &Claimant::recency);
+  const Claimant last_sound = std::ranges::max(claimants, {}, [](const Claimant& each) {
+    return std::pair(each.is_sound, each.recency.epoch);
+  });
+  const bool stays =
+      last_sound.is_sound && !last_sound.has_successor && !have_moved_on(last_sound, latest);
+  return stays ? last_sound.group : latest.group;
 }
 
 }  // namespace

@@ -27,6 +27,12 @@ class Settlement : public testing::Test {
     claim(group, epoch);
     *frozen[group].mutable_claims(0)->mutable_move() = move(target, kMove);
   }
+  void stamp(GroupId group, uint64_t stamp) {
+    pb::RescueAnswer::Claim& claim = *frozen[group].mutable_claims(0);
+    claim.clear_stamps();
+    claim.add_stamps()->set_stamp(stamp);
+    if (claim.has_move()) claim.set_seal_stamp(stamp);
+  }
   void adopt(GroupId target, GroupId source, uint64_t number = kMove) {
     *frozen[target].add_adopted() = move(source, number);
   }
@@ -90,6 +96,21 @@ TEST_F(Settlement, OnlyALaterRouteShowsThatARetiredTargetAdoptedASlice) {
 
 // The third group has had the keys from the retired one, and group 0 has forgotten their route.
 TEST_F(Settlement, ASliceIsFollowedPastARetiredGroupThoughGroup0WasRevived) {
+  retire(kTarget);
+  for (const GroupId group : {kTopGroup, kThird}) revive(group);
+  adopt(kThird, kTarget);
+  claim(kThird, 12);
+  recorded.learn(KeyRange{}, {kSource, 10});
+  stamp(kSource, 20);
+  stamp(kThird, 22);
+  EXPECT_EQ(owner(), kThird);
+  // It had them before the source, and what it adopted was their neighbours.
+  stamp(kThird, 19);
+  EXPECT_EQ(owner(), kSource);
+}
+
+// The same, if the keys moved before feature level 8.
+TEST_F(Settlement, KnownIssueASliceWithoutStampsIsFollowedThereToo) {
   retire(kTarget);
   for (const GroupId group : {kTopGroup, kThird}) revive(group);
   adopt(kThird, kTarget);

@@ -53,6 +53,7 @@ void StallDetector::update(const pb::Directory& directory) {
   // Time for which the planner itself was not running does not count towards any stall.
   const Duration passed =
       std::min(now - std::exchange(updated_at_, now), 2 * cluster_view_.period());
+  for (auto& [id, server] : servers_) server.longest_stall = {};
   for (const pb::Directory::Group& group : directory.groups()) {
     const ClusterView::Group* led = cluster_view_.led(GroupId{group.id()});
     if (led != nullptr && group.founded()) observe(group, *led, passed);
@@ -94,9 +95,16 @@ void StallDetector::observe(const pb::Directory::Group& group, const ClusterView
     if (replica.stalled_for == 0s) replica.stalled_under = led.leader;
     replica.stalled_for += passed;
     if (cluster_view_.is_heard(member)) replica.heard_for += passed;
-    if (!replica.observe(progress)) continue;
-    servers_[member].advanced_at = cluster_view_.now();
-    servers_[member].has_failed = false;
+    Server& server = servers_[member];
+    const Replica::Position last = replica.last;
+    if (replica.observe(progress)) {
+      server.advanced_at = cluster_view_.now();
+      server.has_failed = false;
+    }
+    if (replica.last > last) server.stored_at = cluster_view_.now();
+    if (progress.match() != 0) {
+      server.longest_stall = std::max(server.longest_stall, replica.heard_for);
+    }
   }
 }
 
@@ -241,6 +249,12 @@ bool StallDetector::must_change_leader(const pb::Directory::Group& group) const 
     const Replica& replica = entry.second;
     return replica.stalled_under == led->leader && replica.heard_for >= settings_.repair_after / 2;
   });
+}
+
+Duration StallDetector::stall_of(PeerId id) const {
+  const auto server = servers_.find(id);
+  if (server == servers_.end()) return {};
+  return std::min(server->second.longest_stall, cluster_view_.now() - server->second.stored_at);
 }
 
 bool StallDetector::is_on_probation(PeerId id) const {

@@ -42,6 +42,8 @@ class StallDetector {
   void update(const pb::Directory& directory);
   bool must_replace(GroupId group, PeerId member) const;
   bool is_on_probation(PeerId server) const;
+  // For how long the server has stored nothing in any group, though one of them has entries for it.
+  Duration stall_of(PeerId server) const;
   // Whether the group's leader may be the reason why its newcomer gets no copy.
   bool must_change_leader(const pb::Directory::Group& group) const;
 
@@ -73,6 +75,10 @@ class StallDetector {
   };
   struct Server {
     Instant advanced_at{};
+    // Making up lost ground counts here too.
+    Instant stored_at{};
+    // The longest present stall of those of its replicas that are not waiting for a copy.
+    Duration longest_stall{};
     Instant probation_ends{};
     // The server has stored nothing since well before one of its replicas was given up.
     bool has_failed = false;

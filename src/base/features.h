@@ -31,7 +31,7 @@ inline constexpr FeatureLevel kFirstFeatureLevel{0};
 inline constexpr FeatureLevel kOldestFeatureLevel{3};
 inline constexpr char kOldestRelease[] = "0.4.0";
 // The newest that this program knows.
-inline constexpr FeatureLevel kNewestFeatureLevel{7};
+inline constexpr FeatureLevel kNewestFeatureLevel{8};
 
 // The format number for files that programs below `level` must refuse. A program refuses any format
 // number above its own.
@@ -95,6 +95,8 @@ inline constexpr FeatureLevel kCarefulLoads{4};
 // Group 0 records every restore, and groups fence its keys (backup/restore_jobs.h). The dates that
 // it bars hold for exactly those keys, whichever key a write begins at (group/group_time.h).
 inline constexpr FeatureLevel kRestoreJobs{7};
+// The bars of restores have room of their own, so they are not joined with other bars.
+inline constexpr FeatureLevel kExactRestoreBars{8};
 
 // A write may have several steps, and leave intents in other groups (home/atomic/coordinator.h).
 inline constexpr FeatureLevel kAtomicWrites{4};
@@ -107,6 +109,12 @@ inline constexpr FeatureLevel kSharedResolutions{5};
 // Its steps can be run again under their own pins, as of one instant, and its new holds begin
 // together though their groups' times differ (home/atomic/part_holds.h).
 inline constexpr FeatureLevel kOneInstantForHolds{7};
+// A group notes how far its holds' ends are from those that they were given (group/given_ends.h).
+inline constexpr FeatureLevel kGivenEnds{8};
+// It notes which ends were loaded, and a reset moves all others back (group/hold_shift.h).
+inline constexpr FeatureLevel kLoadedEnds{8};
+// A row says whether its end came from a time to live, and has moved since (tree/encoding.h).
+inline constexpr FeatureLevel kHoldOrigins{8};
 
 // Count, and the operations that travel from home to home (walk/travel.h).
 inline constexpr FeatureLevel kTravel{4};
@@ -160,9 +168,16 @@ inline constexpr FeatureLevel kForecasts{6};
 
 // A large store keeps its nodes' fingerprints on disk (store/fingerprint_table.h).
 inline constexpr FeatureLevel kSavedFingerprints{6};
+// The files that hold room for the log are not empty (store/direct_log_files.h).
+inline constexpr FeatureLevel kPaddedRoomFiles{8};
+
+// A group's state says how its latest writes ended, for a salvage (group/write_outcomes.h).
+inline constexpr FeatureLevel kWriteOutcomes{8};
 
 // A rescue gives a frozen group rows from the servers' orphans (admin/orphan_refill.h).
 inline constexpr FeatureLevel kOrphanRefills{7};
+// Keys are stamped as they move, so that a rescue can tell their latest copy (group/move_clock.h).
+inline constexpr FeatureLevel kMoveClocks{8};
 
 // The directory remembers the drained servers that it no longer lists.
 inline constexpr FeatureLevel kRememberedDrains{7};

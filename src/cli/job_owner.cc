@@ -52,6 +52,13 @@ Failure interrupted(std::string_view cause) {
           fmt::format("The restore stopped part of the way, so run it again: {}", cause)};
 }
 
+Failure too_many_restores_meanwhile() {
+  return bad_input(
+      "Over {} restores, or fewer with long bounds, have run since this command was started, so it "
+      "cannot tell whether any had its keys; run it again if none did.",
+      backup::kMostExactJobs);
+}
+
 JobOwner::JobOwner(Client& client) : client_(client) {
   value_of(client.ping());
   on_engine(client, [this](client::Engine& engine) {
@@ -82,7 +89,7 @@ bool JobOwner::is_outdated() {
 void JobOwner::read_record() { try_change(record_, timeout_); }
 
 backup::RestoreFacts JobOwner::facts_in(const pb::DateSet& answer) const {
-  backup::RestoreFacts facts;
+  backup::RestoreFacts facts{.now_ms = cluster_time_ms_};
   on_engine(client_, [&](client::Engine& engine) { facts.era = engine.era(); });
   if (!answer.fences().empty()) facts.feeders_fence = std::ranges::max(answer.fences());
   facts.highest_fence = std::max(facts.feeders_fence, answer.restore_fences().released());
@@ -272,13 +279,13 @@ void JobOwner::end() {
 void JobOwner::give_up(const backup::RestorePlan& plan) {
   value_of(bar({}, /*releases=*/true));
   while (backup::job_of(record_, job_.fence()) != nullptr) {
-    try_change(backup::with_job_given_up(record_, job_.fence(), plan), timeout_);
+    try_change(backup::with_job_given_up(record_, job_.fence(), plan, cluster_time_ms_), timeout_);
   }
 }
 
 void JobOwner::record_end() {
   while (backup::job_of(record_, job_.fence()) != nullptr) {
-    try_change(backup::with_job_ended(record_, job_.fence()), timeout_);
+    try_change(backup::with_job_ended(record_, job_.fence(), cluster_time_ms_), timeout_);
   }
 }
 

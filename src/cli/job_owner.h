@@ -18,6 +18,8 @@ namespace roamtree::cli {
 
 // For a restore that may have stored some rows.
 Failure interrupted(std::string_view cause);
+// For a restore or a backup that began before some jobs of the record's summary.
+Failure too_many_restores_meanwhile();
 
 class JobOwner {
  public:

@@ -2,9 +2,9 @@
 // `restore` can refill the keys for which a rescue found no owner.
 //
 // The replicas may be of any groups and ages. Within one era, each range is taken from the copy
-// that has it at the latest epoch, and among those from the one whose log is longest. A rescue may
-// have emptied a range, so a row of an earlier era is saved unless a later era has a row with that
-// key. The files are only read.
+// that got it last (routing/recency.h), and among those from the one whose log is longest. A rescue
+// may have emptied a range, so a row of an earlier era is saved unless a later era has a row with
+// that key. The files are only read.
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
@@ -24,6 +24,7 @@
 #include "control/orphan_reader.h"
 #include "control/salvage_service.h"
 #include "control/salvaged_group.h"
+#include "store/orphan_files.h"
 #include "store/quarantine_folder.h"
 
 namespace roamtree::cli {
@@ -50,7 +51,7 @@ struct Orphan {
 // Keys that one copy has.
 struct Holding {
   KeyRange keys;
-  uint64_t epoch;
+  routing::Recency recency;
   Orphan* orphan;
 };
 
@@ -59,8 +60,15 @@ std::set<store::Path> notes_in(const std::vector<std::string>& folders) {
   for (const std::string& folder : folders) {
     std::error_code error;
     for (const auto& file : std::filesystem::directory_iterator(folder, error)) {
-      if (file.path().extension() == store::QuarantineFolder::kNoteSuffix)
-        notes.insert(file.path());
+      // Its rows would be left out in silence (store/move_file.h).
+      if (file.is_symlink() && !store::is_there(file.path()).value) {
+        throw bad_input(
+            "{} is a link that leads nowhere; copy its folder with `cp -rL`, or delete the link.",
+            escape(file.path().string()));
+      }
+      const store::Path note =
+          store::Path(file.path()).replace_extension(store::QuarantineFolder::kNoteSuffix);
+      if (file.path() == note || store::orphan_shown_by(file.path())) notes.insert(note);
     }
     if (error) throw bad_input("Cannot list {}: {}.", escape(folder), error.message());
   }
@@ -109,22 +117,21 @@ void open_all(const std::set<store::Path>& notes, std::deque<Orphan>& orphans) {
 std::vector<Holding> choose_newest(std::deque<Orphan>& orphans) {
   std::vector<Holding> branches;
   for (Orphan& orphan : orphans) {
-    for (const pb::SavedGroup::OwnedBranch& owned : orphan.group.state().owned_branches()) {
-      branches.push_back({group::restore_branch(owned.branch()).range, owned.epoch(), &orphan});
+    for (const auto& [keys, recency] : control::keys_of_orphan(orphan.group)) {
+      branches.push_back({keys, recency, &orphan});
     }
   }
   std::ranges::stable_sort(branches, std::greater{}, [](const Holding& branch) {
-    return std::pair(branch.epoch, branch.orphan->remains.usable_end());
+    return std::pair(branch.recency, branch.orphan->remains.usable_end());
   });
   std::vector<Holding> chosen;
   std::map<Era, KeyRanges> taken_by_era;
   for (const Holding& branch : branches) {
-    KeyRanges& taken = taken_by_era[era_of(branch.epoch)];
-    const KeyRanges sound = intersection_of({branch.keys}, branch.orphan->group.sound());
-    for (const KeyRange& keys : difference_of(sound, taken)) {
-      chosen.push_back({keys, branch.epoch, branch.orphan});
+    KeyRanges& taken = taken_by_era[era_of(branch.recency.epoch)];
+    for (const KeyRange& keys : difference_of({branch.keys}, taken)) {
+      chosen.push_back({keys, branch.recency, branch.orphan});
     }
-    taken = union_of(taken, sound);
+    taken = union_of(taken, {branch.keys});
   }
   return chosen;
 }

@@ -105,6 +105,16 @@ TEST_F(Orphans, ARangeThatARescueEmptiedHidesNoRows) {
   EXPECT_THAT(gaps, testing::IsEmpty());
 }
 
+TEST_F(Orphans, AStoreThatWasPartedFromItsNoteIsSaved) {
+  store::Path note = add({"b", "c"}, 1, {{"b", "1"}}).replace_extension(".entries");
+  add({"m", "p"}, 1, {{"n", "2"}});
+  const store::Path elsewhere = note.parent_path() / "1-1.entries";
+  rename(note, elsewhere);
+  EXPECT_EQ(back_up(), (Rows{{"b", "1"}, {"n", "2"}}));
+  remove(elsewhere);
+  EXPECT_EQ(back_up(), (Rows{{"b", "1"}, {"n", "2"}}));
+}
+
 TEST_F(Orphans, TheBackupClaimsOnlyTheKeysThatTheyHold) {
   add({"b", "c"}, 1, {{"b", "1"}});
   add({"m", "p"}, 1, {{"n", "2"}});

@@ -92,6 +92,14 @@ Failure refusal_of(const RestorePlan& plan, std::string_view first_key) {
       return bad_input(
           "Too many restores are unfinished; finish some, such as that of {} for the keys {}.",
           instant, keys);
+    case Verdict::kTooManyRecent:
+      return {Outcome::kRefused,
+              fmt::format("Nothing was restored, since at most {} restores, or fewer with long "
+                          "bounds, may run in ten minutes or within an unfinished one; try again "
+                          "later, or once that has finished.",
+                          backup::kMostExactJobs)};
+    case Verdict::kTooManyMeanwhile:
+      return too_many_restores_meanwhile();
     case Verdict::kIsStandby:
       return bad_input(
           "The cluster is a standby for the keys {}; take over first, by a restore of its folder "
@@ -207,7 +215,7 @@ class Restore {
         if (fences_in(owner_.record()) == surveyed) throw refusal_of(plan, first_key_);
         continue;
       }
-      // No job so far is a rival, though the record may later join their ranges with the gaps.
+      // No job so far is a rival, though the record may later have only a summary of them.
       wish_.fence_at_start = record.last_fence();
       const std::pair to_check(plan.verdict, is_resumed(plan) ? plan.job.next_number() : 0);
       if (std::exchange(checked, to_check) != to_check) {

@@ -52,6 +52,7 @@ void RestoreGuard::judge(FeatureLevel level) const {
   }
   for (const pb::RestoreJob& job : record_.ended()) {
     if (counts(job) && job.fence() > fence_at_start_) {
+      if (backup::is_summary(job)) throw too_many_restores_meanwhile();
       throw bad_input("Some keys were restored during this backup; run it again.");
     }
   }

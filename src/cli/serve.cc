@@ -105,6 +105,10 @@ void tune_heap(size_t memory_bytes) {
 
 Duration from_ms(double ms) { return std::chrono::round<Duration>(ms * 1.0ms); }
 
+size_t memory_bytes_of(const ServeRequest& request) {
+  return request.memory_mib ? size_t{*request.memory_mib} << 20 : server::kUsualMemoryBytes;
+}
+
 net::LoopSettings loop_settings(const ServeRequest& request) {
   net::LoopSettings settings;
   if (request.pace_ms) settings.pace = from_ms(*request.pace_ms);
@@ -118,6 +122,7 @@ net::LoopSettings loop_settings(const ServeRequest& request) {
   // So that one host cannot take all the descriptors that clients may have.
   size_t& per_host = settings.links.per_host.max_links;
   per_host = std::min(per_host, net::descriptor_limit() / 2);
+  server::fit_in_memory(memory_bytes_of(request), settings.links.per_host);
   return settings;
 }
 
@@ -150,8 +155,7 @@ server::ServerSettings server_settings(const ServeRequest& request) {
   settings.replica.trust_disk = request.trust_disk;
   if (request.lend_above) settings.home.comfortable_load = static_cast<float>(*request.lend_above);
   if (request.node_bytes) settings.home.node_bytes = *request.node_bytes;
-  server::fit_in_memory(
-      request.memory_mib ? size_t{*request.memory_mib} << 20 : server::kUsualMemoryBytes, settings);
+  server::fit_in_memory(memory_bytes_of(request), settings);
   if (request.cache_mib) settings.replica.cache_bytes = size_t{*request.cache_mib} << 20;
   if (request.demote_after) settings.replica.raft.demote_after = *request.demote_after;
   if (request.clock_jump_wait_s) {
@@ -193,7 +197,7 @@ void serve(const ServeRequest& request) {
   net::allow_many_descriptors();
   google::protobuf::SetLogHandler(log_for_protobuf);
   const net::LoopSettings looping = loop_settings(request);
-  tune_heap(size_t{request.memory_mib.value_or(server::kUsualMemoryBytes >> 20)} << 20);
+  tune_heap(memory_bytes_of(request));
   monitor::Monitor monitor({.listen = request.http,
                             .credentials = request.credentials,
                             .links_tls = looping.links.tls,

@@ -33,6 +33,8 @@ class Discovery {
   void hurry() { wanted_ = is_awaited_ = true; }
   // Asks them all once, and waits for none.
   void ask_every_server();
+  // Asks this server and a few others, to learn whether anything gets through to this client.
+  void probe(PeerId silent);
   // Notes that the client is in use. It must then hear of new servers before the old ones go, even
   // if no call fails.
   void keep_fresh() { in_use_ = true; }
@@ -95,6 +97,7 @@ class Discovery {
   bool is_awaited_ = false;
   bool wants_whole_ = false;
   Instant may_doubt_at_{};
+  Instant may_probe_at_{};
   // The version of this client's directory when the last whole one to come was older.
   uint64_t contradicted_version_ = 0;
   // Counts through the given addresses, from a random start.

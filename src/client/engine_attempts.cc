@@ -5,6 +5,7 @@
 #include <algorithm>
 #include "base/prefixes.h"
 #include "base/probes.h"
+#include "base/write_observer.h"
 #include "walk/distance.h"
 #include "walk/operation.h"
 
@@ -44,6 +45,7 @@ void Engine::draw_names() {
 
 void Engine::start(std::unique_ptr<Call> call, Timeout timeout) {
   PendingCall& pending = pending_calls_.add(std::move(call));
+  if (write_observer != nullptr) write_observer->note_call(pending.call.get());
   pending.timeout =
       std::min<Duration>(timeout.value_or(settings_.options.timeout), kLongestTimeout);
   pending.started_at = clock_.now();
@@ -167,6 +169,12 @@ void Engine::attempt(PendingCall& pending) {
   if (is_new_write && !continuation_.write().has_caller_id() &&
       !sessions_.identify(pending.write, destination, now, *continuation_.mutable_write())) {
     return back_off(pending);
+  }
+  if (write_observer != nullptr && is_new_write) {
+    const pb::Write& write = continuation_.write();
+    write_observer->note_attempt(pending.call.get(),
+                                 {write.caller_id(), write.session_id().session(),
+                                  write.session_id().sequence(), write.nonce()});
   }
 
   Duration attempt_timeout =

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/serialize.h"
+#include "base/watch_nonce.h"
 
 namespace roamtree::client {
 namespace {
@@ -28,8 +29,10 @@ std::function<void(std::string)> failure_of_change(Client::Callback done, bool c
 
 }  // namespace
 
-MarkTaker::Call& MarkTaker::ask_about(MarkId earlier, Duration timeout) {
-  Call& call = calls_[random_.nonzero()] = {.deadline = clock_.now() + timeout};
+MarkTaker::Call& MarkTaker::ask_about(MarkId earlier, Duration timeout, MarkUse use) {
+  const uint64_t random = random_.nonzero();
+  const uint64_t nonce = use == MarkUse::kWatch ? as_watch_nonce(random) : random;
+  Call& call = calls_[nonce] = {.deadline = clock_.now() + timeout};
   // A server below kMarkHistory would close the link.
   if (earlier.run == 0) return call;
   call.query.mutable_earlier()->set_number(earlier.number);
@@ -38,7 +41,7 @@ MarkTaker::Call& MarkTaker::ask_about(MarkId earlier, Duration timeout) {
 }
 
 void MarkTaker::take(Duration timeout, Callback done, MarkId earlier, MarkUse use) {
-  Call& call = ask_about(earlier, timeout);
+  Call& call = ask_about(earlier, timeout, use);
   call.query.set_is_for_watch(use == MarkUse::kWatch);
   call.take = [done, earlier](const pb::MarkAnswer& answer, pb::MarkQuery& query) {
     const pb::MarkRecord& record = answer.record();
@@ -141,8 +144,12 @@ Instant MarkTaker::turn() {
 void MarkTaker::send(uint64_t nonce, Call& call) {
   // An older server would close the link.
   if (FeatureLevel{directory_.get().feature_level()} < kMarks) return;
-  if (FeatureLevel{directory_.get().feature_level()} < kMarkHistory)
+  if (FeatureLevel{directory_.get().feature_level()} < kMarkHistory) {
     call.query.clear_is_for_watch();
+  } else if (call.query.has_wanted_after()) {
+    // Even an empty one spares the call the wait of home/marks/older_mark_calls.h.
+    call.query.mutable_earlier();
+  }
   call.query.set_nonce(nonce);
   const bool asks_all = std::exchange(call.is_unanswered, true) || home_ == kNobody;
   for (const PeerId server : asks_all ? directory_.members_of(kTopGroup) : std::vector{home_}) {

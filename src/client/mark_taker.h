@@ -72,7 +72,7 @@ class MarkTaker {
     std::vector<uint32_t> lagging_groups;
   };
 
-  Call& ask_about(MarkId earlier, Duration timeout);
+  Call& ask_about(MarkId earlier, Duration timeout, MarkUse use = MarkUse::kBackup);
   void send(uint64_t nonce, Call& call);
   std::string problem_of(const Call& call) const;
 

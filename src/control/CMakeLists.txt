@@ -1,1 +1,1 @@
-roamtree_layer(control USES roamtree_home TEST_USES roamtree_world)
+roamtree_layer(control USES roamtree_home roamtree_admin TEST_USES roamtree_world)

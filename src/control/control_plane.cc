@@ -24,7 +24,7 @@ ControlPlane::ControlPlane(const ControlSettings& settings, const Clock& clock, 
       transport_(transport),
       host_(host),
       directory_(directory),
-      identity_(disk, settings.address),
+      identity_(disk, settings.address, std::bind_front(&replica::Host::log_identity, &host)),
       gossip_(settings_, clock, random, identity_, transport, directory, host),
       founding_(settings_, clock, random, transport, directory, identity_, gossip_),
       graceful_shutdown_(settings_, clock, transport, host),
@@ -32,8 +32,9 @@ ControlPlane::ControlPlane(const ControlSettings& settings, const Clock& clock, 
       replica_reconciler_(settings_, clock, host, transport, directory, identity_,
                           graceful_shutdown_, slow_server_detector_),
       successors_(clock, transport, directory),
-      former_replicas_(successors_, host, transport, directory),
-      replicas_in_the_way_(clock, successors_, host, transport, directory),
+      last_copies_(clock, random, disk.quarantine(), transport, host, directory),
+      former_replicas_(successors_, last_copies_, host, transport, directory),
+      replicas_in_the_way_(clock, successors_, last_copies_, host, transport, directory),
       planner_(settings_, clock, random, host, directory, gossip_),
       callers_(random, transport, directory),
       takeovers_(transport, host, directory, callers_),
@@ -88,6 +89,8 @@ void ControlPlane::receive(PeerId from, const pb::ControlMessage& message) {
       *answer(from).mutable_rescue_answer() =
           take_rescue_step(message.rescue(), host_, transport_.median_wall_clock());
       return;
+    case pb::ControlMessage::kRescueAnswer:
+      return last_copies_.receive(message.rescue_answer());
     case pb::ControlMessage::kRescueNotice:
       for (const uint64_t id : message.rescue_notice().rescues()) {
         net::add_rescue(id, transport_.lineage());
@@ -156,10 +159,13 @@ Instant ControlPlane::turn() {
 void ControlPlane::tick(Instant due) {
   gossip_.tick(reporter_.directory_is_current());
   founding_.tick();
+  last_copies_.tick();
   if (!directory_.known()) return;
   slow_server_detector_.tick(due, last_turn_, transport_.meter().signal().busy);
   planner_.tick();
-  reporter_.tick();
+  // The detector takes a while to see that a disk has recovered.
+  reporter_.tick(slow_server_detector_.is_stuck() &&
+                 host_.wait_for_disk(clock_.now()) > settings_.tick);
   const bool directory_is_current = reporter_.directory_is_current() && !identity_.is_saving();
   replica_reconciler_.tick(directory_is_current);
   successors_.tick();
@@ -179,6 +185,12 @@ pb::ServerStatus ControlPlane::status(const pb::StatusQuery& query) const {
     report.set_serving(replica->can_serve(clock_.now() - kLongestGapInLease) ||
                        replica->is_followed());
     report.set_stuck(slow_server_detector_.is_stuck());
+    if (query.with_terms() && replica->leads())
+      *report.mutable_terms() = to_proto(replica->terms());
+    if (report.group() > directory_.get().last_group() &&
+        host_.was_logged_as_member(replica->group())) {
+      status.add_hidden_groups(report.group());
+    }
   }
   for (const PeerId server : directory_.servers()) {
     if (transport_.silence_of(server) < admin::kLatelyHeard) status.add_heard(raw(server));

@@ -15,6 +15,7 @@
 #include "control/gossip.h"
 #include "control/graceful_shutdown.h"
 #include "control/identity.h"
+#include "control/last_copies.h"
 #include "control/planner_runner.h"
 #include "control/replica_reconciler.h"
 #include "control/replicas_in_the_way.h"
@@ -46,6 +47,7 @@ class ControlPlane {
   // The reason why this server must stop, or ok. Check it after construction and after each turn.
   const store::Status& fatal_error() const { return gossip_.fatal_error(); }
   GracefulShutdown& graceful_shutdown() { return graceful_shutdown_; }
+  LastCopies& last_copies() { return last_copies_; }
   Callers& callers() { return callers_; }
   const Takeovers& takeovers() const { return takeovers_; }
 
@@ -68,6 +70,7 @@ class ControlPlane {
   SlowServerDetector slow_server_detector_;
   ReplicaReconciler replica_reconciler_;
   Successors successors_;
+  LastCopies last_copies_;
   FormerReplicas former_replicas_;
   ReplicasInTheWay replicas_in_the_way_;
   PlannerRunner planner_;

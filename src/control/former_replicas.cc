@@ -67,7 +67,7 @@ void FormerReplicas::dispose_by_reports(const replica::Replica& replica,
   if (!extent.is_reached_by(*leader)) {
     return host_.withdraw(replica.group(), "The group has carried on without some of this copy.");
   }
-  if (evidence.is_enough()) destroy(replica.group());
+  if (evidence.is_enough() && last_copies_.may_delete(replica)) destroy(replica.group());
 }
 
 bool FormerReplicas::has_missed_a_rescue(GroupId group) const {

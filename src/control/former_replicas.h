@@ -3,8 +3,10 @@
 // The directory says where a group should be, and not that it is there. So a former replica is
 // deleted only on evidence (control/successors.h). If the group has carried on without some of this
 // copy's history, the copy is set aside for the operator. Until either is known, it is kept.
+// Keys that have left the group since need evidence of their own (control/last_copies.h).
 #pragma once
 
+#include "control/last_copies.h"
 #include "control/successors.h"
 #include "net/transport.h"
 #include "replica/host.h"
@@ -14,9 +16,13 @@ namespace roamtree::control {
 
 class FormerReplicas {
  public:
-  FormerReplicas(Successors& successors, replica::Host& host, net::Transport& transport,
-                 const routing::Directory& directory)
-      : successors_(successors), host_(host), transport_(transport), directory_(directory) {}
+  FormerReplicas(Successors& successors, LastCopies& last_copies, replica::Host& host,
+                 net::Transport& transport, const routing::Directory& directory)
+      : successors_(successors),
+        last_copies_(last_copies),
+        host_(host),
+        transport_(transport),
+        directory_(directory) {}
 
   // Call it only while the directory is the newest, and is on the disk.
   void tick();
@@ -28,6 +34,7 @@ class FormerReplicas {
   void destroy(GroupId group);
 
   Successors& successors_;
+  LastCopies& last_copies_;
   replica::Host& host_;
   net::Transport& transport_;
   const routing::Directory& directory_;

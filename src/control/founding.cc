@@ -103,8 +103,8 @@ void Founding::look_up_aliases() {
   }
 }
 
-// A server may have a host of each family, and listen on only one. So one family is enough, unless
-// the other has more hosts.
+// A silent host may hold a cluster. A name with just one host of each family, such as localhost,
+// stands for one machine, whose server may listen on either.
 std::string Founding::find_silent(const std::vector<std::string>& hosts) const {
   const auto is_ipv6 = [](const std::string& host) { return host.starts_with('['); };
   const auto is_silent = [&](const std::string& host) {
@@ -112,16 +112,10 @@ std::string Founding::find_silent(const std::vector<std::string>& hosts) const {
     return found == poll_->participants.end() ? host != settings_.address
                                               : !found->second.has_answered();
   };
-  std::map<bool, std::vector<std::string>> families;
-  for (const std::string& host : hosts) families[is_ipv6(host)].push_back(host);
-  std::string awaited;
-  for (const auto& [ipv6, family] : families) {
-    if (2 * family.size() < hosts.size()) continue;
-    const auto silent = std::ranges::find_if(family, is_silent);
-    if (silent == family.end()) return "";
-    if (awaited.empty()) awaited = *silent;
-  }
-  return awaited;
+  const bool is_one_machine = hosts.size() == 2 && is_ipv6(hosts[0]) != is_ipv6(hosts[1]);
+  if (is_one_machine && !std::ranges::all_of(hosts, is_silent)) return "";
+  const auto silent = std::ranges::find_if(hosts, is_silent);
+  return silent == hosts.end() ? "" : *silent;
 }
 
 pb::Verdict Founding::request(const pb::InitRequest& request) {

@@ -8,6 +8,7 @@
 
 #include "balance/layout.h"
 #include "base/bound.h"
+#include "base/probes.h"
 #include "base/serialize.h"
 #include "net/lineage.h"
 #include "proto/group.pb.h"
@@ -70,10 +71,16 @@ Gossip::Gossip(const ControlSettings& settings, const Clock& clock, Random& rand
       choice_(join_, clock, timeouts_of(settings)) {
   if (const auto stored = identity_.load()) {
     use(*stored);
+    // Files that parse may still be old, and a rescue would give up the groups that they lack.
+    const auto logged = identity_.parse_copy(replicas_.logged_identity());
+    const bool is_old = logged && logged->directory().cluster() == stored->cluster() &&
+                        logged->directory().version() > stored->version();
+    if (is_old) identity_.restore(*logged);
     transport_.lineage() = identity_.lineage();
+    if (is_old) adopt(logged->directory());
     check_join_until_ = clock.now() + settings.join_timeout;
   } else if (identity_.is_claimed()) {
-    rebuild_identity_at_ = clock.now() + settings.join_timeout * kWaitForPeers;
+    await_peers_until_ = clock.now() + settings.join_timeout * kWaitForPeers;
   }
 }
 
@@ -185,24 +192,43 @@ bool Gossip::recover_lineage(PeerId from, uint64_t cluster) {
   return true;
 }
 
-// The last server has no peer to ask, but its replica of group 0 holds a directory too. After a
-// rescue that is not enough: without its lineage, the server's peers would later see a fork.
-void Gossip::rebuild_identity() {
-  rebuild_identity_at_ = clock_.now() + settings_.join_timeout;
+// A copy must explain all that is on the disk. A rescue would give up any group that its directory
+// does not know of, and a rescue that its lineage lacks would later look like a fork.
+// The log's copy is old or missing if an older program has run since, or if it is damaged too.
+std::optional<pb::Identity> Gossip::find_copy_of_identity() const {
+  std::optional<pb::Identity> logged = identity_.parse_copy(replicas_.logged_identity());
+  if (logged && replicas_.is_explained_by(*logged)) return logged;
   const replica::Checkpoint* top = replicas_.own_checkpoint_of(kTopGroup);
   pb::SavedGroup saved;
-  if (top == nullptr || !saved.ParseFromString(top->machine) ||
-      !balance::is_well_formed(saved.directory()) ||
-      replicas_.latest_era_on_disk(top->cluster) != Era{}) {
-    return;
+  if (clock_.now() < await_peers_until_ || top == nullptr || !saved.ParseFromString(top->machine) ||
+      !balance::is_well_formed(saved.directory())) {
+    return std::nullopt;
   }
-  warn_once("No other server has answered, so this one goes by its own replica of group 0.");
-  adopt(saved.directory());
+  pb::Identity identity;
+  if (logged && logged->directory().cluster() == saved.directory().cluster()) {
+    if (logged->directory().version() >= saved.directory().version()) return std::nullopt;
+    identity = std::move(*logged);
+  }
+  *identity.mutable_directory() = saved.directory();
+  return replicas_.is_explained_by(identity) ? std::optional(identity) : std::nullopt;
+}
+
+void Gossip::restore_identity() {
+  if (const std::optional<pb::Identity> copy = find_copy_of_identity()) {
+    RT_REACHED("control: an identity was restored from the server's own disk");
+    identity_.restore(*copy);
+    transport_.lineage() = identity_.lineage();
+    adopt(copy->directory());
+  } else if (clock_.now() >= await_peers_until_) {
+    warn_once(
+        "No copy of that record on this disk is as new as its replicas, so this server keeps them "
+        "and waits; start another server of its cluster, and give its address in --join.");
+  }
 }
 
 void Gossip::tick(bool directory_is_current) {
   const Instant now = clock_.now();
-  if (!directory_.known() && now >= rebuild_identity_at_) rebuild_identity();
+  if (!directory_.known() && !joining_ && identity_.is_claimed()) restore_identity();
   std::erase_if(heard_, [&](const auto& entry) {
     return now - entry.second > settings_.join_timeout * kHeardLife;
   });

@@ -55,7 +55,8 @@ class Gossip {
   void warn_once(const std::string& warning);
   bool has_lineage_changed() const;
   bool recover_lineage(PeerId from, uint64_t cluster);
-  void rebuild_identity();
+  std::optional<pb::Identity> find_copy_of_identity() const;
+  void restore_identity();
   bool must_wait_to_join(const pb::Directory& directory);
   bool is_of_another_halted_era(uint64_t version) const;
   void use(const pb::Directory& directory);
@@ -95,7 +96,7 @@ class Gossip {
   // Until then, a server that has lost its identity looks for one that knows of its last rescue.
   Instant seek_lineage_until_ = kNever;
   std::set<PeerId> unhelpful_;
-  Instant rebuild_identity_at_ = kNever;
+  Instant await_peers_until_ = kNever;
   Instant may_ask_at_{};
   Instant gossip_at_{};
   size_t next_contact_ = 0;

@@ -16,13 +16,11 @@ bool is_well_formed(const pb::Identity& identity) {
                                   : !identity.founders().empty();
 }
 
-// Returns nothing if no identity was ever written, and kDamaged if it makes no sense.
-store::Result<std::optional<pb::Identity>> read(store::Disk& disk, const std::string& address) {
-  const auto [status, bytes] = disk.load_identity();
-  if (!status.ok()) return status;
-  if (!bytes) return std::optional<pb::Identity>();
+// Returns kDamaged if the bytes make no sense.
+store::Result<std::optional<pb::Identity>> parse(const std::string& bytes,
+                                                 const std::string& address) {
   pb::Identity identity;
-  const bool parsed = identity.ParseFromString(*bytes);
+  const bool parsed = identity.ParseFromString(bytes);
   if (parsed && identity.format() > format_for(kNewestFeatureLevel)) {
     return store::Status{
         store::Status::kFatal,
@@ -40,10 +38,19 @@ store::Result<std::optional<pb::Identity>> read(store::Disk& disk, const std::st
   return std::optional(std::move(identity));
 }
 
+// Returns nothing if no identity was ever written.
+store::Result<std::optional<pb::Identity>> read(store::Disk& disk, const std::string& address) {
+  const auto [status, bytes] = disk.load_identity();
+  if (!status.ok()) return status;
+  if (!bytes) return std::optional<pb::Identity>();
+  return parse(*bytes, address);
+}
+
 }  // namespace
 
-Identity::Identity(store::Disk& disk, std::string address)
-    : disk_(disk), address_(std::move(address)) {}
+Identity::Identity(store::Disk& disk, std::string address,
+                   std::function<void(const pb::Identity&)> log)
+    : disk_(disk), address_(std::move(address)), log_(std::move(log)) {}
 
 store::Status Identity::check(store::Disk& disk, const std::string& address) {
   const store::Status status = read(disk, address).status;
@@ -60,17 +67,27 @@ std::optional<pb::Directory> Identity::load() {
     fatal_error_ = status;
   } else if (identity && identity->has_directory()) {
     claimed_ = true;
-    format_ = std::max(format_, identity->format());
     may_lack_spare_ = identity->format() < format_for(kOldestFeatureLevel);
-    lineage_ = identity->lineage();
-    is_draining_ = identity->draining();
-    note_draining(identity->directory());
+    restore(*identity);
+    log_(*identity);
     return std::move(*identity->mutable_directory());
   } else if (!identity && claimed_) {
     RT_REACHED("control: a server's identity was damaged");
-    spdlog::warn("The record of this server's cluster is damaged; asking the other servers.");
+    spdlog::warn("The record of this server's cluster is damaged; looking for another copy.");
   }
   return std::nullopt;
+}
+
+std::optional<pb::Identity> Identity::parse_copy(const std::string& bytes) const {
+  const std::optional<pb::Identity> identity = parse(bytes, address_).value;
+  return identity && identity->has_directory() ? identity : std::nullopt;
+}
+
+void Identity::restore(const pb::Identity& identity) {
+  format_ = std::max(format_, identity.format());
+  lineage_ = identity.lineage();
+  is_draining_ = identity.draining();
+  note_draining(identity.directory());
 }
 
 void Identity::save(const pb::Directory& directory, std::function<void()> saved) {
@@ -113,6 +130,7 @@ void Identity::add_founders(std::set<std::string> founders) {
 void Identity::write(pb::Identity identity, std::function<void()> saved) {
   identity.set_format(format_);
   identity.set_address(address_);
+  if (identity.has_directory()) log_(identity);
   waiting_ = Write{serialize(identity), std::move(saved)};
   write_next();
 }

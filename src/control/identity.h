@@ -1,6 +1,9 @@
 // What a server keeps on disk about itself: its address and the last directory that it saw, which
 // names the cluster; or, before that, the servers that set out to found one. See
 // docs/formats/identity.md.
+//
+// Two files hold it, and the log holds a third copy. That one is logged before the server acts on
+// it, so it is as new as anything else in the log.
 #pragma once
 
 #include <functional>
@@ -18,7 +21,8 @@ namespace roamtree::control {
 
 class Identity {
  public:
-  Identity(store::Disk& disk, std::string address);
+  // `log` is given each identity that is loaded or saved, if it has a directory.
+  Identity(store::Disk& disk, std::string address, std::function<void(const pb::Identity&)> log);
 
   // Returns kFatal if a server at `address` must not use the disk. Ask before anything changes the
   // disk, as recovering the log does. This blocks.
@@ -27,6 +31,10 @@ class Identity {
   // Reads the disk, which blocks. Returns nothing if the disk belongs to no cluster, if the record
   // is damaged, or if there is a fatal error.
   std::optional<pb::Directory> load();
+  // Nothing unless the bytes are an identity of this server, with a directory.
+  std::optional<pb::Identity> parse_copy(const std::string& bytes) const;
+  // Takes all but the directory and the founders from a copy. The next `save` includes that.
+  void restore(const pb::Identity& identity);
   // Whether the disk has ever belonged to a cluster, even if it can no longer say which.
   bool is_claimed() const { return claimed_; }
   // One write runs at a time. A save that is still waiting is dropped for a later one.
@@ -72,6 +80,7 @@ class Identity {
 
   store::Disk& disk_;
   const std::string address_;
+  const std::function<void(const pb::Identity&)> log_;
   // Rises with the cluster's feature level, so that older programs refuse the disk.
   uint32_t format_ = format_for(kOldestFeatureLevel);
   pb::Lineage lineage_;

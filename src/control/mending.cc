@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "routing/routes.h"
+#include "store/copy_stream.h"
 #include "tree/rows.h"
 
 namespace roamtree::control {
@@ -46,7 +47,24 @@ Question first_place(Question::Topic topic) {
   return place;
 }
 
+uint64_t fingerprint_of(const tree::Node& node) {
+  return store::Fingerprint::of(node.id(), node.bytes()).checksum;
+}
+
 }  // namespace
+
+bool Mending::adds_up_with_later_versions(const store::DamagedStore& store) const {
+  if (later_versions_.empty() || !store.checkpoint) return false;
+  uint64_t digest = 0;
+  for (const NodeId id : store.ids()) {
+    if (const auto later = later_versions_.find(id); later != later_versions_.end()) {
+      digest += later->second.fingerprint();
+    } else if (const tree::NodeRef node = store.read(id)) {
+      digest += fingerprint_of(*node);
+    }
+  }
+  return digest == store.checkpoint->digest;
+}
 
 std::vector<Question> Mending::questions(const SalvagedGroup& group) const {
   std::vector<Question> questions;
@@ -71,15 +89,24 @@ bool Mending::take(const pb::MendingReply& reply, const SalvagedGroup& group,
   }
   asked.topic() == Question::VERSIONS ? take_versions(reply, store) : take_rows(reply);
   places_[name] = place_after(reply);
+  if (asked.topic() == Question::VERSIONS && places_[name].is_settled() &&
+      store.may_hold_old_nodes && !has_found_every_old_node_) {
+    has_found_every_old_node_ = adds_up_with_later_versions(store);
+  }
   return next_from(places_[name], group).is_settled() &&
          std::exchange(has_unused_corrections_, false);
 }
 
 void Mending::take_versions(const pb::MendingReply& reply, const store::DamagedStore& store) {
+  if (reply.outcomes().count() != 0) {
+    has_unused_corrections_ |=
+        corrections_.outcomes.try_emplace(reply.outcomes().count(), reply.outcomes()).second;
+  }
   for (const pb::MendingReply::NodeVersion& other : reply.versions()) {
     if (other.version() >= reply.question().next_version()) continue;
     const tree::NodeRef own = store.read(NodeId{other.node()});
     if (!own || own->version() >= other.version()) continue;
+    if (auto& later = later_versions_[own->id()]; later.version() < other.version()) later = other;
     if (!corrections_.old_nodes.insert(own->id()).second) continue;
     has_unused_corrections_ = true;
     // Every donor must be asked about the new hole.
@@ -119,6 +146,7 @@ pb::MendingReply list_versions(const Question& question, const store::DamagedSto
       pb::MendingReply::NodeVersion& listed = *reply.add_versions();
       listed.set_node(raw(id));
       listed.set_version(node->version());
+      listed.set_fingerprint(fingerprint_of(*node));
     }
   }
   return reply;

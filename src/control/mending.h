@@ -6,7 +6,10 @@
 //   1. VERSIONS. The donor lists its nodes' versions. All replicas draw the same versions from one
 //      counter. So if the donor has a later version of a node, which was drawn before the asker's
 //      checkpoint, the asker's disk has dropped a write, and that node is a hole too. A donor
-//      whose checkpoint is earlier first replays its log that far.
+//      whose checkpoint is earlier first replays its log that far. One whose checkpoint is later
+//      also says how the writes in between ended, so that the asker need not guess at those
+//      (control/guided_replay.h). If the asker's digest is right with the donors' versions in place
+//      of its old nodes, it has found them all.
 //   2. ROWS. The donor gives the rows of each hole as they were at the asker's checkpoint. If its
 //      own checkpoint is earlier, it replays its log that far, and leaves out all that it had to
 //      guess. If it is later, it gives only the leaves that have not changed since.
@@ -28,6 +31,8 @@ namespace roamtree::control {
 class Mending {
  public:
   const Corrections& corrections() const { return corrections_; }
+  bool has_begun() const { return !places_.empty(); }
+  bool has_found_every_old_node() const { return has_found_every_old_node_; }
   // The caller must add the checkpoint's position to each.
   std::vector<pb::MendingQuestion> questions(const SalvagedGroup& group) const;
   // Returns whether the group must be recovered anew.
@@ -36,9 +41,13 @@ class Mending {
 
  private:
   void take_versions(const pb::MendingReply& reply, const store::DamagedStore& store);
+  bool adds_up_with_later_versions(const store::DamagedStore& store) const;
   void take_rows(const pb::MendingReply& reply);
 
   Corrections corrections_;
+  // For each old node, the latest version from before the checkpoint that a donor has listed.
+  std::map<NodeId, pb::MendingReply::NodeVersion> later_versions_;
+  bool has_found_every_old_node_ = false;
   // A recovery reads the whole copy, so it waits until a donor has no more to give.
   bool has_unused_corrections_ = false;
   // Where each donor's last reply ended.

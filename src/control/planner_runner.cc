@@ -119,7 +119,7 @@ pb::ControlMessage PlannerRunner::hear(const pb::Report& report) {
 
 pb::Verdict PlannerRunner::drain(const std::string& address) {
   const pb::Directory* logged = logged_directory();
-  return logged != nullptr ? planner_->drain(address, *logged) : pb::Verdict();
+  return logged != nullptr ? planner_->requests().drain(address, *logged) : pb::Verdict();
 }
 
 pb::Verdict PlannerRunner::set_replicas(int replicas) {
@@ -129,7 +129,7 @@ pb::Verdict PlannerRunner::set_replicas(int replicas) {
       logged->feature_level() < raw(kFiveReplicas)) {
     return {};
   }
-  return planner_->set_replicas(replicas, *logged);
+  return planner_->requests().set_replicas(replicas, *logged);
 }
 
 pb::Verdict PlannerRunner::fix_topology(const pb::TopologySetting& setting) {

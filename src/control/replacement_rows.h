@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/key_ranges.h"
+#include "proto/salvage.pb.h"
 #include "store/quarantine.h"
 #include "tree/node_builder.h"
 
@@ -38,6 +39,8 @@ struct Corrections {
   std::set<NodeId> old_nodes;
   // Keyed by tree, as in pb::MendingQuestion.
   std::map<uint32_t, ReplacementRows> trees;
+  // Those of later checkpoints, by how many writes each has had.
+  std::map<uint64_t, pb::WriteOutcomes> outcomes;
   // The doubts that came with those rows, as in pb::SalvageAnswer.
   KeyRanges doubtful;
   bool may_hold_old_nodes = false;

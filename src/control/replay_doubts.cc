@@ -18,6 +18,8 @@ constexpr uint64_t kAmpleSessionsDivisor = 8;
 // More than one write can add to its session, or take from it.
 constexpr uint64_t kMostRecordBytes = kMaxValueBytes + 4 * kMaxKeyBytes;
 
+}  // namespace
+
 KeyRanges keys_of(const group::LoggedWrite& write) {
   if (write.traits().reach == walk::Reach::kNamedKeys) return write.keys_touched();
   if (write.kind != pb::Write::LOAD) return {{std::string(write.key), successor_of(write.key)}};
@@ -28,19 +30,20 @@ KeyRanges keys_of(const group::LoggedWrite& write) {
   return keys;
 }
 
-}  // namespace
-
 bool is_conditional(const group::LoggedWrite& write) {
   // A resolution stores whole rows that its intent has checked already.
   if (write.kind == pb::Write::RESOLVE) return false;
   return write.traits().is_conditional || write.if_value || write.if_present || write.if_absent;
 }
 
-void ReplayDoubts::note_repaired_table(const KeyRanges& lost_rows, uint64_t pages_before,
-                                       uint64_t pages_after) {
-  lost_records_ = union_of(lost_records_, lost_rows);
+void ReplayDoubts::note_repaired_table(uint64_t pages_before, uint64_t pages_after) {
   const auto [fewer, more] = std::minmax(pages_before, pages_after);
   table_error_bytes_ += (more - fewer + 1) * tree::kPageBytes;
+}
+
+void ReplayDoubts::note_guess(const KeyRanges& keys) {
+  guessed_.add(keys);
+  doubtful_.add(keys);
 }
 
 void ReplayDoubts::note_unsure_seal(const pb::Command::Seal& seal) {

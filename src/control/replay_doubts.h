@@ -3,7 +3,8 @@
 // The log holds commands, and not their results. A few results depend on more than the row that is
 // written: on the size of a range, on the room for retry records, on a record that is now lost, or
 // on where a load stopped. The lost nodes decided those, so a salvage cannot always repeat them
-// (control/salvaged_group.h). It names the keys instead, and errs towards naming too many.
+// (control/salvaged_group.h). Unless a later checkpoint says how such a write ended
+// (control/guided_replay.h), it names the keys instead, and errs towards naming too many.
 //
 // Worse than those are the *guessed* keys: all those of a write that read a lost row, or a guessed
 // one. No other copy is mended with their rows (control/mending.h).
@@ -19,8 +20,11 @@ namespace roamtree::control {
 
 class ReplayDoubts {
  public:
-  // The request ID table has been rebuilt. `lost_rows` are ranges of its own keys.
-  void note_repaired_table(const KeyRanges& lost_rows, uint64_t pages_before, uint64_t pages_after);
+  // The request ID table has been rebuilt, and no other copy has given these ranges of its keys.
+  void note_repaired_table(uint64_t pages_before, uint64_t pages_after);
+  void note_lost_records(const KeyRanges& rows) { lost_records_ = union_of(lost_records_, rows); }
+  // A write to these keys could not be made to end as it did in the group.
+  void note_guess(const KeyRanges& keys);
   // Nothing says whether this seal shut out the writes after it.
   void note_unsure_seal(const pb::Command::Seal& seal);
   // Rows have come from another copy, which had these doubts.
@@ -31,6 +35,7 @@ class ReplayDoubts {
                    const KeyRanges& holes, bool is_skipped);
   void check_adoption(const group::Group& group, const pb::Slice& slice);
 
+  bool doubts_any_of(const KeyRanges& keys) const { return doubtful_.meets(keys); }
   // If the keys are many, neighbours are joined into ranges.
   KeyRanges keys() const;
   KeyRanges guessed() const { return guessed_.ranges(SIZE_MAX); }
@@ -66,6 +71,7 @@ class ReplayDoubts {
   KeySet doubtful_;
 };
 
+KeyRanges keys_of(const group::LoggedWrite& write);
 // Whether the write's effect depends on the row that it finds.
 bool is_conditional(const group::LoggedWrite& write);
 

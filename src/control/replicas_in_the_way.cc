@@ -60,6 +60,7 @@ void ReplicasInTheWay::tick() {
     const uint64_t freed_bytes = candidate.freed_bytes + gain_bytes - candidate.gain_bytes();
     if (!room.fits_copy(candidate.needed_bytes, /*may_use_reserve=*/true) &&
         room.fits_copy(candidate.needed_bytes, /*may_use_reserve=*/true, freed_bytes)) {
+      if (!has_no_last_copy(candidate)) continue;
       next_at_ = now + kPause;
       return give_up(candidate);
     }
@@ -82,7 +83,7 @@ std::optional<ReplicasInTheWay::Candidate> ReplicasInTheWay::examine(
 
   for (const auto& [id, copy] : host_.quarantined().copies()) {
     if (id.group != candidate.group || !copy.is_read || copy.must_be_kept) continue;
-    if (!successors_.find(*listed, {copy.end, copy.committed}).is_enough()) continue;
+    if (!successors_.find(*listed, {copy.end, copy.known_committed}).is_enough()) continue;
     candidate.quarantined.push_back(id);
     candidate.freed_bytes += copy.disk_bytes;
   }
@@ -91,6 +92,14 @@ std::optional<ReplicasInTheWay::Candidate> ReplicasInTheWay::examine(
     return std::nullopt;
   }
   return candidate;
+}
+
+bool ReplicasInTheWay::has_no_last_copy(const Candidate& candidate) {
+  const auto may_go = [&](store::QuarantineId id) {
+    return last_copies_.fate_of(id) == store::Quarantine::Fate::kDelete;
+  };
+  return std::ranges::all_of(candidate.quarantined, may_go) &&
+         (!candidate.includes_replica || last_copies_.may_delete(*host_.find(candidate.group)));
 }
 
 void ReplicasInTheWay::give_up(const Candidate& candidate) {

@@ -7,6 +7,7 @@
 //
 //  - The replica has waited for room for some seconds, and no other copy is being taken.
 //  - A sound majority has all of the copy (control/successors.h).
+//  - The keys that have left the group since are safe too (control/last_copies.h).
 //  - No member of that majority could be giving up its own copy on the strength of this one.
 //  - The group as it is now will then fit. Otherwise an old copy is better than none.
 #pragma once
@@ -15,6 +16,7 @@
 #include <optional>
 #include <vector>
 
+#include "control/last_copies.h"
 #include "control/successors.h"
 #include "replica/host.h"
 
@@ -22,10 +24,12 @@ namespace roamtree::control {
 
 class ReplicasInTheWay {
  public:
-  ReplicasInTheWay(const Clock& clock, Successors& successors, replica::Host& host,
-                   const net::Transport& transport, const routing::Directory& directory)
+  ReplicasInTheWay(const Clock& clock, Successors& successors, LastCopies& last_copies,
+                   replica::Host& host, const net::Transport& transport,
+                   const routing::Directory& directory)
       : clock_(clock),
         successors_(successors),
+        last_copies_(last_copies),
         host_(host),
         transport_(transport),
         directory_(directory) {}
@@ -45,10 +49,12 @@ class ReplicasInTheWay {
   };
 
   std::optional<Candidate> examine(const replica::Replica& replica);
+  bool has_no_last_copy(const Candidate& candidate);
   void give_up(const Candidate& candidate);
 
   const Clock& clock_;
   Successors& successors_;
+  LastCopies& last_copies_;
   replica::Host& host_;
   const net::Transport& transport_;
   const routing::Directory& directory_;

@@ -35,7 +35,7 @@ pb::ReplicaReport describe(replica::Replica& replica) {
     report.set_time_behind_ms(std::max<int64_t>(wall_lead_ms, 0));
     report.set_time_ms(home->time_ms());
     report.set_retention_ms(group.retention_ms());
-    report.set_last_instant_ms(group.marks().backup_time_ms());
+    report.set_last_instant_ms(home->backup_time_ms());
     report.set_standby_instant_ms(group::standby_time_ms(group.marks().record()));
   }
   for (const PeerId voter : status.membership.voters) report.add_voters(raw(voter));
@@ -94,13 +94,14 @@ Reporter::Reporter(const ControlSettings& settings, const Clock& clock, net::Tra
       local_planner_(local_planner),
       callers_(callers) {}
 
-void Reporter::tick() {
+void Reporter::tick(bool is_stuck) {
   const Instant now = clock_.now();
   if (now >= planner_advice_ends_) planner_advice_.Clear();
   if (now < report_at_) return;
   report_at_ = now + period();
-  if (local_planner_.is_planner()) return receive(local_planner_.hear(compose()).planner_advice());
-  send(compose());
+  pb::Report report = compose(is_stuck);
+  if (local_planner_.is_planner()) return receive(local_planner_.hear(report).planner_advice());
+  send(std::move(report));
 }
 
 void Reporter::receive(const pb::PlannerAdvice& planner_advice) {
@@ -146,12 +147,13 @@ bool Reporter::directory_is_current() const {
          planner_advice_.directory_version() <= directory_.get().version();
 }
 
-pb::Report Reporter::compose() const {
+pb::Report Reporter::compose(bool is_stuck) const {
   pb::Report report;
   *report.mutable_server() = settings_.self();
   report.mutable_server()->set_draining(identity_.is_draining());
   report.set_directory_version(directory_.get().version());
   report.set_replica_capacity(settings_.replica_capacity);
+  report.set_stuck(is_stuck);
   report.set_free_bytes(host_.disk_room().spare_bytes());
   *report.mutable_silences() = silences_;
   const Duration age = clock_.now() - stalls_described_at_;

@@ -30,7 +30,8 @@ class Reporter {
            replica::Host& host, routing::Directory& directory, const Identity& identity,
            PlannerRunner& local_planner, Callers& callers);
 
-  void tick();
+  // `is_stuck` is as in SlowServerDetector.
+  void tick(bool is_stuck);
   // Keeps the advice, or forwards it if it is for another server.
   void receive(const pb::PlannerAdvice& planner_advice);
   // Sends another server's report to the planner, if this server knows who that is.
@@ -45,7 +46,7 @@ class Reporter {
   bool directory_is_current() const;
 
  private:
-  pb::Report compose() const;
+  pb::Report compose(bool is_stuck) const;
   void send(pb::Report report);
   void send_indirectly(pb::Report report, PeerId planner);
   Duration period() const { return settings_.placement.period_for(directory_.servers().size()); }

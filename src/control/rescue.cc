@@ -47,6 +47,27 @@ void revive(const pb::Rescue& step, replica::Replica& replica) {
                step.group());
 }
 
+// Returns false if a node of the top branch is not in memory yet. The cache then keeps it for the
+// next question.
+bool add_routes(replica::Replica& top, pb::RescueAnswer& answer) {
+  const std::optional<routing::Routes> routes = group::top::all_routes(
+      top.nodes(), home::group_of(top).owned_branches().find(Position{})->branch);
+  if (!routes) {
+    top.nodes().note_abandoned_wait();
+    return false;
+  }
+  for (const auto& [low, route] : routes->all()) {
+    pb::RescueAnswer::Claim& claim = *answer.add_claims();
+    claim.set_low(low);
+    claim.set_high(route.high);
+    claim.set_epoch(route.owner.epoch);
+    claim.mutable_move()->set_group(raw(route.owner.group));
+  }
+  return true;
+}
+
+}  // namespace
+
 pb::RescueAnswer rescue_answer_of(const group::Group& group, bool with_claims) {
   pb::RescueAnswer answer;
   answer.set_group(raw(group.id()));
@@ -58,7 +79,13 @@ pb::RescueAnswer rescue_answer_of(const group::Group& group, bool with_claims) {
     claim.set_low(low);
     claim.set_high(owned.branch.range.high);
     claim.set_epoch(owned.epoch);
+    for (const auto& part : group.move_clock().stamps_of(owned.branch.range, owned.sealed_for)) {
+      pb::RescueAnswer::Claim::Stamp& stamp = *claim.add_stamps();
+      stamp.set_low(part.keys.low);
+      stamp.set_stamp(part.stamp);
+    }
     if (!owned.sealed_for) continue;
+    claim.set_seal_stamp(group.move_clock().seal_stamp(*owned.sealed_for));
     claim.mutable_move()->set_group(raw(*owned.sealed_for));
     claim.mutable_move()->set_number(group.owned_branches().partner(*owned.sealed_for).last_sent);
   }
@@ -79,23 +106,6 @@ pb::RescueAnswer rescue_answer_of(const group::Group& group, bool with_claims) {
   });
   return answer;
 }
-
-// Returns false if a node of the top branch is not in memory yet.
-bool add_routes(replica::Replica& top, pb::RescueAnswer& answer) {
-  const std::optional<routing::Routes> routes = group::top::all_routes(
-      top.nodes(), home::group_of(top).owned_branches().find(Position{})->branch);
-  if (!routes) return false;
-  for (const auto& [low, route] : routes->all()) {
-    pb::RescueAnswer::Claim& claim = *answer.add_claims();
-    claim.set_low(low);
-    claim.set_high(route.high);
-    claim.set_epoch(route.owner.epoch);
-    claim.mutable_move()->set_group(raw(route.owner.group));
-  }
-  return true;
-}
-
-}  // namespace
 
 pb::RescueAnswer take_rescue_step(const pb::Rescue& step, replica::Host& host, WallTime now) {
   replica::Replica* replica = host.find(GroupId{step.group()});
@@ -121,8 +131,8 @@ pb::RescueAnswer take_rescue_step(const pb::Rescue& step, replica::Host& host, W
 
 pb::RescueAnswer tell_ownership(const pb::OwnershipQuery& query, replica::Host& host) {
   replica::Replica* replica = host.find(GroupId{query.group()});
-  if (replica == nullptr || !replica->can_serve() || !home::group_of(*replica).has_begun())
-    return {};
+  if (replica == nullptr || !home::group_of(*replica).has_begun()) return {};
+  if (!replica->can_serve() && !replica->is_followed()) return {};
   pb::RescueAnswer answer = rescue_answer_of(home::group_of(*replica), /*with_claims=*/true);
   if (replica->group() == kTopGroup && !add_routes(*replica, answer)) return {};
   answer.set_nonce(query.nonce());

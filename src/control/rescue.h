@@ -2,11 +2,14 @@
 // logged, counts once, and is asked for again until the answer shows that it was applied.
 #pragma once
 
+#include "group/group.h"
 #include "proto/cluster.pb.h"
 #include "replica/host.h"
 
 namespace roamtree::control {
 
+// What the group tells a rescue of itself.
+pb::RescueAnswer rescue_answer_of(const group::Group& group, bool with_claims);
 // Takes one step of a rescue. The answer is empty unless this server is the group's home.
 // `now` is by most servers' clocks.
 pb::RescueAnswer take_rescue_step(const pb::Rescue& step, replica::Host& host, WallTime now);

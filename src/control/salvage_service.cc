@@ -6,11 +6,14 @@
 #include <functional>
 #include <span>
 
+#include "admin/hidden_groups.h"
 #include "balance/layout.h"
 #include "base/text.h"
+#include "control/last_copies.h"
 #include "control/mending.h"
 #include "control/orphan_reader.h"
 #include "control/salvaged_group.h"
+#include "control/unrecorded_leaves.h"
 #include "home/group_state_machine.h"
 #include "net/lineage.h"
 #include "routing/routes.h"
@@ -103,45 +106,6 @@ bool recover_part(const replica::QuarantinedData& remains, size_t count,
   return commands && group.recover(remains.checkpoint.machine, *commands, corrections);
 }
 
-// The keys that it would hold at the end of its log, which it cannot apply without a leader.
-KeyRanges keys_held_by(replica::Replica& replica) {
-  const group::Group& group = home::group_of(replica);
-  KeyRanges keys;
-  if (!group.has_begun() && replica.group() == kFirstGroup) keys = {KeyRange{}};
-  std::map<GroupId, KeyRange> sealed;
-  for (const auto& [low, owned] : group.owned_branches().all()) {
-    append(keys, owned.branch.range);
-    if (owned.sealed_for) sealed[*owned.sealed_for] = owned.branch.range;
-  }
-  std::map<GroupId, uint64_t> last_offers;
-  const auto follow = [&](const pb::Command& command) {
-    if (command.has_seal()) {
-      sealed[GroupId{command.seal().target()}] = {command.seal().low(), command.seal().high()};
-    } else if (command.has_end_move()) {
-      const auto ended = sealed.extract(GroupId{command.end_move().target()});
-      if (ended && command.end_move().outcome().has_route()) {
-        keys = difference_of(keys, {ended.mapped()});
-      }
-    } else if (command.has_adopt()) {
-      const pb::Command::Adopt& adopt = command.adopt();
-      const GroupId source{adopt.source()};
-      uint64_t& last = last_offers[source];
-      last = std::max(last, group.owned_branches().partner(source).last_received.number());
-      if (adopt.slice().number() <= last) return;
-      last = adopt.slice().number();
-      if (adopt.time_limit_ms() != 0 && command.time_ms() > adopt.time_limit_ms()) return;
-      const KeyRanges offered{{adopt.slice().low(), adopt.slice().high()}};
-      if (intersection_of(keys, offered).empty()) keys = union_of(keys, offered);
-    }
-  };
-  for (raft::Index index = replica.applied_index(); index < replica.last_index(); ++index) {
-    const auto commands = commands_after(index, {&replica.entry(index + 1), 1});
-    if (!commands) return {};
-    for (const auto& each : *commands) follow(each.second);
-  }
-  return keys;
-}
-
 }  // namespace
 
 bool recover(const replica::QuarantinedData& remains, SalvagedGroup& group) {
@@ -165,6 +129,7 @@ class SalvageService::Salvage {
     // after a restart.
     group_.reset();
     earlier_.reset();
+    unrecorded_.reset();
     mending_ = {};
     remains_ = {};
     answer.Clear();
@@ -183,7 +148,8 @@ class SalvageService::Salvage {
   // theirs.
   store::Status write_store(const pb::Command& step, const pb::Config& config, PeerId self) {
     if (!group_) group_.emplace(id_.group, nullptr);
-    std::optional<SalvagedGroup::Image> image = group_->revive(step, config);
+    std::optional<SalvagedGroup::Image> image;
+    if (fill_from_later_leaves()) image = group_->revive(step, config);
     if (!image) return {store::Status::kDamaged, "A node that was sound can no longer be read."};
     const raft::Term term{first_of(Era{step.rescue().era()})};
     const replica::Checkpoint checkpoint{
@@ -210,7 +176,9 @@ class SalvageService::Salvage {
     }
     if (group_ && request.has_fill()) fill(request.fill());
     if (group_ && request.has_read()) read({request.read().low(), request.read().high()}, answer);
-    if (group_ && request.has_ask()) *answer.mutable_reply() = reply_to(request.ask());
+    if (group_ && request.has_ask()) {
+      *answer.mutable_reply() = reply_to(request.ask(), group_->outcomes_at_checkpoint());
+    }
     if (group_ && request.has_mend()) mend(request.mend());
     list_entries(answer);
     if (!group_) return answer;
@@ -220,6 +188,7 @@ class SalvageService::Salvage {
     }
     answer.set_has_holes(group_->has_holes());
     answer.set_may_hold_old_nodes(remains_.store->may_hold_old_nodes);
+    answer.set_has_found_every_old_node(mending_.has_found_every_old_node());
     answer.set_nodes_add_up(remains_.store->nodes_add_up);
     answer.set_last_term(raw(end_.term));
     answer.set_last_index(raw(end_.index));
@@ -227,11 +196,26 @@ class SalvageService::Salvage {
     // A lent row that is old may have led the replay astray anywhere.
     const KeyRanges unsure =
         mending_.corrections().may_hold_old_nodes ? group_->sound() : group_->filled();
-    *answer.mutable_sound() = routing::to_routes(difference_of(group_->sound(), leftovers));
+    // Like leftovers, these are the last resort of a copy that becomes the base.
+    const KeyRanges later_for_holes = intersection_of(later_keys(), wanted());
+    *answer.mutable_sound() = routing::to_routes(
+        union_of(difference_of(group_->sound(), leftovers), difference_of(later_keys(), wanted())));
     *answer.mutable_lost() = routing::to_routes(wanted());
-    *answer.mutable_filled() = routing::to_routes(union_of(unsure, leftovers));
+    *answer.mutable_filled() =
+        routing::to_routes(union_of(union_of(unsure, leftovers), later_for_holes));
     *answer.mutable_doubtful() = routing::to_routes(group_->doubtful());
     return answer;
+  }
+
+  // The keys for which a checkpoint that has lost its record has later rows than `group_`, which
+  // has gone back to the checkpoint before, or to none, and has no entries to catch up with. If it
+  // has caught up, they are only the keys that it has lost.
+  KeyRanges later_keys() const {
+    const bool has_gone_back =
+        end_.index == raft::Index{} || (remains_.entries.empty() && end_ < remains_.end);
+    if (!unrecorded_) return {};
+    if (has_gone_back) return unrecorded_->keys();
+    return intersection_of(unrecorded_->keys(), group_->lost());
   }
 
   // Any other copy's leaf is better than a leftover, which may be a page that was freed long ago.
@@ -242,6 +226,16 @@ class SalvageService::Salvage {
     if (group_ && !group_->fill(rows)) group_.reset();
   }
 
+  bool fill_from_later_leaves() {
+    for (KeyRanges rest = intersection_of(group_->lost(), later_keys()); !rest.empty();) {
+      const std::optional<pb::SalvagedRows> rows =
+          unrecorded_->rows_in(rest[0], kRowBytesPerAnswer);
+      if (!rows || !group_->fill(*rows)) return false;
+      rest = difference_of(rest, {{rows->range().low(), rows->range().high()}});
+    }
+    return true;
+  }
+
   // A replay forgets what has been filled in, and the command then gives it again.
   void prepare_leftovers(const KeyRange& range, bool defer) {
     if (intersection_of(group_->leftover_keys(), {range}).empty()) return;
@@ -250,6 +244,7 @@ class SalvageService::Salvage {
 
   void examine() {
     remains_ = replica::QuarantinedData::read(quarantine_, id_, cluster_);
+    if (!remains_.is_foreign) unrecorded_.emplace(*remains_.store);
     replay();
   }
 
@@ -303,23 +298,29 @@ class SalvageService::Salvage {
     if (mending_.take(reply, *group_, *remains_.store)) replay();
   }
 
-  pb::MendingReply reply_to(const pb::MendingQuestion& question) {
+  pb::MendingReply reply_to(const pb::MendingQuestion& question,
+                            const pb::WriteOutcomes& outcomes) {
     if (question.topic() == pb::MendingQuestion::VERSIONS) {
       const bool has_replayed = replay_earlier_to(position_of(question.checkpoint()));
       if (!has_replayed) earlier_.reset();
-      return list_versions(question, *remains_.store, earlier_ ? &*earlier_ : nullptr);
+      pb::MendingReply reply =
+          list_versions(question, *remains_.store, earlier_ ? &*earlier_ : nullptr);
+      if (!has_replayed && question.first_node() == 0) {
+        *reply.mutable_outcomes() = outcomes;
+      }
+      return reply;
     }
     const raft::LogPosition own = remains_.checkpoint.raft.last;
     const bool is_later = own.index > position_of(question.checkpoint()).index;
-    // An old leaf would pass for one that has not changed.
-    if (is_later && may_hold_old_nodes()) return lend_nothing(question);
+    // An old leaf that has not been found yet would pass for one that has not changed.
+    if (is_later && may_hold_old_nodes() && !mending_.has_begun()) return lend_nothing(question);
     std::optional<pb::MendingReply> reply;
     if (replay_earlier_to(is_later ? own : position_of(question.checkpoint()))) {
       reply = lend_rows(question, *earlier_, is_later, kRowBytesPerAnswer);
     }
     if (!reply) {
       earlier_.reset();
-      return lend_nothing(question);
+      return unrecorded_ ? unrecorded_->lend(question, kRowBytesPerAnswer) : lend_nothing(question);
     }
     reply->set_may_hold_old_nodes(may_hold_old_nodes());
     return std::move(*reply);
@@ -334,8 +335,14 @@ class SalvageService::Salvage {
                         earlier_.emplace(id_.group, remains_.store.get()));
   }
 
-  void read(const KeyRange& range, pb::SalvageAnswer& answer) {
+  void read(KeyRange range, pb::SalvageAnswer& answer) {
     if (!is_below(range.low, range.high)) return;
+    if (contains_key(later_keys(), range.low)) {
+      std::optional<pb::SalvagedRows> rows = unrecorded_->rows_in(range, kRowBytesPerAnswer);
+      if (rows) *answer.mutable_rows() = std::move(*rows);
+      return;
+    }
+    range = difference_of({range}, later_keys()).front();
     prepare_leftovers(range, /*defer=*/false);
     if (!group_ || intersection_of(group_->sound(), {range}) != KeyRanges{range}) return;
     std::optional<pb::SalvagedRows> rows = group_->rows_in(range, kRowBytesPerAnswer);
@@ -350,6 +357,8 @@ class SalvageService::Salvage {
   raft::LogPosition end_;
   // Empty if nothing can be made of the copy.
   std::optional<SalvagedGroup> group_;
+  // Empty if the store is another group's.
+  std::optional<UnrecordedLeaves> unrecorded_;
   Mending mending_;
   bool defers_leftovers_ = false;
   // The same copy, replayed only as far as another's checkpoint.
@@ -359,12 +368,13 @@ class SalvageService::Salvage {
 
 SalvageService::SalvageService(pb::Config config, store::Quarantine& quarantine,
                                net::Transport& transport, replica::Host& host,
-                               const routing::Directory& directory)
+                               const routing::Directory& directory, LastCopies& last_copies)
     : config_(std::move(config)),
       quarantine_(quarantine),
       transport_(transport),
       host_(host),
-      directory_(directory) {}
+      directory_(directory),
+      last_copies_(last_copies) {}
 
 void SalvageService::receive(PeerId from, const pb::SalvageRequest& request) {
   if (request.has_read_orphans()) return read_orphans(from, request);
@@ -378,7 +388,7 @@ void SalvageService::receive(PeerId from, const pb::SalvageRequest& request) {
   if (request.has_withdraw()) {
     if (!replica->is_empty()) host_.withdraw(group, "A rescue is combining this group's copies.");
   } else if (request.has_examine_replica()) {
-    *answer(from, request).mutable_sound() = routing::to_routes(keys_held_by(*replica));
+    *answer(from, request).mutable_sound() = routing::to_routes(keys_of(holdings_of(*replica)));
   } else if (request.install().blank()) {
     install(request, std::make_shared<Salvage>(quarantine_, store::QuarantineId{group},
                                                transport_.cluster()));
@@ -393,7 +403,13 @@ void SalvageService::work_on_copy(PeerId from, const pb::SalvageRequest& request
   if (copy == host_.quarantined().copies().end()) return;
   const uint64_t serial = copy->second.serial;
   Job& job = jobs_[serial];
-  if (job.is_busy) return answer(from, request).set_busy(true);
+  if (job.is_busy || is_reading_orphans_) return answer(from, request).set_busy(true);
+  // A copy of an earlier era than its replacement holds a history that a rescue has given up.
+  const raft::LogPosition end = copy->second.end;
+  if (copy->second.is_read && era_of(raw(end.term)) >= era_of(raw(host_.find(id.group)->term()))) {
+    if (!orphans_) orphans_ = std::make_shared<OrphanReader>(quarantine_, transport_.cluster());
+    orphans_->note_examined(id.group, end, Era{request.era()});
+  }
   if (!job.salvage) job.salvage = std::make_shared<Salvage>(quarantine_, id, transport_.cluster());
   if (request.has_install() && job.salvage->is_ready_for(request.install())) {
     return install(request, job.salvage);
@@ -418,13 +434,21 @@ void SalvageService::read_orphans(PeerId from, const pb::SalvageRequest& request
   if (is_reading_orphans_ || !host_.has_started() || host_.quarantined().is_busy()) {
     return answer(from, request).set_busy(true);
   }
-  if (std::exchange(orphans_era_, Era{request.era()}) != Era{request.era()} || !orphans_) {
-    orphans_ = std::make_shared<OrphanReader>(quarantine_, transport_.cluster());
+  if (!last_copies_.has_set_aside(request.read_orphans(), Era{request.era()})) {
+    pb::SalvageAnswer& delay = answer(from, request);
+    delay.set_read_error(as_utf8(last_copies_.obstacle()));
+    return delay.set_busy(delay.read_error().empty());
   }
+  if (!orphans_) orphans_ = std::make_shared<OrphanReader>(quarantine_, transport_.cluster());
+  if (std::exchange(orphans_era_, Era{request.era()}) != Era{request.era()}) orphans_->begin_anew();
   is_reading_orphans_ = true;
   const auto outcome = std::make_shared<pb::SalvageAnswer>();
-  auto work = [reader = orphans_, request, outcome] {
-    *outcome = reader->read(request.read_orphans(), kRowBytesPerAnswer);
+  uint64_t newest_copy = 0;
+  for (const auto& [id, copy] : host_.quarantined().copies()) {
+    newest_copy = std::max(newest_copy, copy.serial);
+  }
+  auto work = [reader = orphans_, request, newest_copy, outcome] {
+    *outcome = reader->read(request.read_orphans(), kRowBytesPerAnswer, newest_copy);
     return store::Status{};
   };
   auto done = [this, from, request, outcome](const store::Status& /*status*/) {
@@ -450,7 +474,9 @@ void SalvageService::install(const pb::SalvageRequest& request, std::shared_ptr<
   step.mutable_rescue()->set_era(request.era());
   pb::Rescue::Revive& revive = *step.mutable_rescue()->mutable_revive();
   if (group == kTopGroup) {
-    *revive.mutable_directory() = balance::directory_for_rescue(directory_.get());
+    *revive.mutable_directory() = balance::directory_for_rescue(
+        admin::with_groups(directory_.get(), admin::hidden_groups_in(request.install())));
+    if (!balance::is_well_formed(revive.directory())) return;
   }
 
   spdlog::warn("The operator is reviving group {} from {}; writes may be lost.", raw(group),

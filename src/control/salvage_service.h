@@ -16,6 +16,7 @@
 
 namespace roamtree::control {
 
+class LastCopies;
 class OrphanReader;
 class SalvagedGroup;
 
@@ -26,7 +27,7 @@ class SalvageService {
  public:
   // `config` is for a group that must begin again from nothing.
   SalvageService(pb::Config config, store::Quarantine& quarantine, net::Transport& transport,
-                 replica::Host& host, const routing::Directory& directory);
+                 replica::Host& host, const routing::Directory& directory, LastCopies& last_copies);
 
   void receive(PeerId from, const pb::SalvageRequest& request);
   // Frees the memory of copies that have left the quarantine.
@@ -51,6 +52,7 @@ class SalvageService {
   net::Transport& transport_;
   replica::Host& host_;
   const routing::Directory& directory_;
+  LastCopies& last_copies_;
   // One job for each copy, by the copy's serial number.
   std::map<uint64_t, Job> jobs_;
   // The reader of the rescue of that era. While it is reading, only that work may touch it.

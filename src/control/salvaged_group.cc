@@ -81,6 +81,7 @@ bool SalvagedGroup::recover(std::string_view saved, const Commands& commands,
                             const Corrections& corrections) {
   if (!state_.ParseFromArray(saved.data(), static_cast<int>(saved.size()))) return false;
   next_version_at_checkpoint_ = state_.next_version();
+  outcomes_at_checkpoint_ = state_.write_outcomes();
   if (state_.request_id_table().root() != 0 &&
       !(repair_branches(corrections) && fill_holes(corrections))) {
     return false;
@@ -91,7 +92,7 @@ bool SalvagedGroup::recover(std::string_view saved, const Commands& commands,
   was_repaired_ |= !corrections.doubtful.empty() ||
                    (!changed_.empty() && std::ranges::any_of(commands, is_versioned));
   const uint64_t last_closed = root_of_last_closed_generation(state_);
-  if (!replay(commands)) return false;
+  if (!replay(commands, {corrections.outcomes, outcomes_at_checkpoint_.count()})) return false;
   has_same_generations_ &= !was_repaired_ || root_of_last_closed_generation(state_) == last_closed;
   if (state_.has_used_dates()) {
     // A write whose ID was dated further ahead did not run.
@@ -141,7 +142,7 @@ bool SalvagedGroup::repair_branches(const Corrections& corrections) {
     group::save_branch(*rebuilt, *saved[index]);
     commit(nodes.changes());
     if (index >= owned_count) {
-      doubts_.note_repaired_table(branches[index].lost(), pages_before, rebuilt->summary.pages);
+      doubts_.note_repaired_table(pages_before, rebuilt->summary.pages);
     }
     for (const KeyRange& range : branches[index].lost()) {
       append(holes_at_checkpoint_[tree_of(index)], range);
@@ -174,8 +175,10 @@ bool SalvagedGroup::fill_holes(const Corrections& corrections) {
     if (!put_rows(tree, rows, holes)) return false;
     holes = difference_of(holes, rows.keys());
   }
-  has_lost_retry_records_ =
-      !std::ranges::all_of(std::span(holes_at_checkpoint_).subspan(1), std::ranges::empty);
+  for (const KeyRanges& rows : std::span(holes_at_checkpoint_).subspan(1)) {
+    has_lost_retry_records_ |= !rows.empty();
+    doubts_.note_lost_records(rows);
+  }
   lost_ = holes_ = holes_at_checkpoint_.front();
   leftover_keys_ = intersection_of(holes_, leftovers_.keys());
   return defers_leftovers_ || use_leftovers();
@@ -207,7 +210,7 @@ bool SalvagedGroup::put_if_absent(uint32_t tree, const tree::Row& row) {
   return true;
 }
 
-bool SalvagedGroup::replay(const Commands& commands) {
+bool SalvagedGroup::replay(const Commands& commands, KnownOutcomes outcomes) {
   group::Group group(id_, *this, serialize(state_));
   const absl::flat_hash_set<uint64_t> conflicts = conflicts_among(commands);
   // No other copy can tell which rows that shift has reached.
@@ -229,8 +232,14 @@ bool SalvagedGroup::replay(const Commands& commands) {
       }
     }
     if (command.has_write() && was_repaired_) {
+      if (const std::optional<group::WriteOutcome> outcome = outcomes.next(group)) {
+        if (!repeat_write(group, command, *outcome)) return false;
+        continue;
+      }
+      has_judged_writes_ = true;
       if (conflicts.contains(index) || !make_write_safe(group, *command.mutable_write())) continue;
     }
+    if (command.has_expire() && was_repaired_) split_by_leaves(group, *command.mutable_expire());
     if (command.has_adopt()) doubts_.check_adoption(group, command.adopt().slice());
     if (!apply(group, command)) return false;
     // Repaired branches may need more steps to shift their holds than were logged.
@@ -245,6 +254,57 @@ bool SalvagedGroup::replay(const Commands& commands) {
     }
   }
   return state_.ParseFromString(group.save());
+}
+
+bool SalvagedGroup::repeat_write(group::Group& group, pb::Command& command,
+                                 const group::WriteOutcome& outcome) {
+  if (outcome.kind == group::WriteOutcome::kNotRun) {
+    // Only its time has had an effect.
+    command.clear_write();
+    return apply(group, command);
+  }
+  command.mutable_write()->mutable_write()->clear_leaf();
+  const auto write = group::LoggedWrite::of(command.write());
+  const auto is_unsure = [&](const KeyRanges& keys) {
+    return !intersection_of(holes_, keys).empty() || doubts_.doubts_any_of(keys);
+  };
+  const auto has_no_row = [&](std::string_view key) { return is_lost(group, key); };
+  const std::optional<GuidedWrite> guided = guide(group, command, outcome, {is_unsure, has_no_row});
+  if (!guided) {
+    doubts_.note_guess(keys_of(write));
+    note_lost_record(write);
+    return true;
+  }
+  const auto effect = guided->redo ? group.redo(command, *guided->redo) : group.apply(command);
+  if (!effect) return false;
+  commit(effect->changes);
+  const group::WriteOutcome& own = effect->apply_result.outcome;
+  const bool is_alike =
+      own == outcome || (guided->redo && own.kind == group::WriteOutcome::kPassed);
+  if (!is_alike) doubts_.note_guess(keys_of(write));
+  if (!is_alike || (guided->redo && !write.has_caller_id())) note_lost_record(write);
+  return true;
+}
+
+void SalvagedGroup::note_lost_record(const group::LoggedWrite& write) {
+  const uint64_t date_ms = group::request_date_ms(write);
+  skipped_dates_.add(date_ms, date_ms, kMostDateIntervals);
+  has_lost_retry_records_ = true;
+}
+
+// Each range was one leaf of the group, and only one leaf is erased for it.
+void SalvagedGroup::split_by_leaves(const group::Group& group, pb::Command::Expire& expire) {
+  for (int index = 0; index < expire.leaves_size(); ++index) {
+    pb::Command::Expire::Leaf rest = expire.leaves(index);
+    const Position low{rest.low()};
+    const group::OwnedBranch* owned = group.owned_branches().find(low);
+    const tree::Node* leaf = owned != nullptr ? tree::descend(*this, owned->branch, low) : nullptr;
+    if (leaf == nullptr || leaf->high() == owned->branch.range.high ||
+        !is_below(leaf->high(), rest.high()))
+      continue;
+    rest.mutable_low()->assign(leaf->high());
+    *expire.add_leaves() = std::move(rest);
+  }
 }
 
 // A seal fails if its range has grown too large, and a repaired tree is smaller. If a seal that had
@@ -262,19 +322,12 @@ bool SalvagedGroup::make_write_safe(const group::Group& group, pb::Command::KeyW
   const bool is_skipped = depends_on_a_lost_row(group, logged);
   doubts_.check_write(group, logged, holes_, is_skipped);
   if (is_skipped) {
-    const uint64_t date_ms = group::request_date_ms(group::LoggedWrite::of(logged));
-    skipped_dates_.add(date_ms, date_ms, kMostDateIntervals);
-    has_lost_retry_records_ = true;
+    note_lost_record(group::LoggedWrite::of(logged));
     return false;
   }
   if (logged.write().kind() == pb::Write::LOAD && logged.write().if_absent()) {
-    // Each row has a condition of its own, and those of lost rows cannot be judged.
-    std::string kept;
-    tree::RowWriter writer(kept);
-    for (tree::RowReader rows(logged.write().value()); const auto row = rows.next();) {
-      if (!is_lost(group, row->key)) writer.add(*row);
-    }
-    logged.mutable_write()->set_value(kept);
+    const auto has_no_row = [&](std::string_view key) { return is_lost(group, key); };
+    logged.mutable_write()->set_value(rows_to_load(group::LoggedWrite::of(logged), "", has_no_row));
   }
   logged.mutable_write()->clear_leaf();
   return true;
@@ -309,11 +362,10 @@ bool SalvagedGroup::is_lost(const group::Group& group, std::string_view key) {
 }
 
 KeyRanges SalvagedGroup::known_in(uint32_t tree) const {
-  const KeyRanges unknown = union_of(holes_, doubts_.guessed());
-  if (tree == 0) return difference_of(held(), unknown);
+  if (tree == 0) return difference_of(held(), union_of(holes_, doubts_.guessed()));
   if (!has_same_generations_ || std::cmp_greater(tree, 1 + state_.closed_ids_size())) return {};
   KeyRanges records;
-  for (const KeyRange& keys : union_of(unknown, doubtful())) {
+  for (const KeyRange& keys : union_of(has_judged_writes_ ? holes_ : KeyRanges{}, doubtful())) {
     append(records, group::request_id_table::rows_for(keys));
   }
   // Generations may have been dropped since the checkpoint, so the holes of each count for all.
@@ -370,6 +422,8 @@ std::optional<SalvagedGroup::Image> SalvagedGroup::revive(const pb::Command& ste
   if (!apply(group, begin) || !apply(group, step)) return std::nullopt;
   if (has_lost_retry_records_) group.bar_used_dates();
   state_.ParseFromString(group.save());
+  // The replay has not counted every write, and no copy of the new era has an earlier checkpoint.
+  state_.clear_write_outcomes();
   // The first group begins with every key. Without them, the rescue finds and names what is lost.
   if (!had_begun && id_ != kTopGroup) state_.clear_owned_branches();
 

@@ -19,6 +19,7 @@
 #include <vector>
 
 #include "base/key_ranges.h"
+#include "control/guided_replay.h"
 #include "control/replacement_rows.h"
 #include "control/replay_doubts.h"
 #include "group/group.h"
@@ -66,6 +67,7 @@ class SalvagedGroup final : private tree::NodeSource {
   // For each tree, as in pb::MendingQuestion: the keys that another copy should be asked for.
   const std::vector<KeyRanges>& holes_at_checkpoint() const { return holes_at_checkpoint_; }
   uint64_t next_version_at_checkpoint() const { return next_version_at_checkpoint_; }
+  const pb::WriteOutcomes& outcomes_at_checkpoint() const { return outcomes_at_checkpoint_; }
   // The node as the replay left it, if that wrote it and drew the same versions as the group did.
   tree::NodeRef replayed_node(NodeId id) const;
   // The keys of a tree whose rows do not depend on any that the checkpoint lacked.
@@ -101,7 +103,10 @@ class SalvagedGroup final : private tree::NodeSource {
   bool use_leftovers();
   bool put_rows(uint32_t tree, const ReplacementRows& rows, const KeyRanges& keys);
   bool put_if_absent(uint32_t tree, const tree::Row& row);
-  bool replay(const Commands& commands);
+  bool replay(const Commands& commands, KnownOutcomes outcomes);
+  bool repeat_write(group::Group& group, pb::Command& command, const group::WriteOutcome& outcome);
+  void note_lost_record(const group::LoggedWrite& write);
+  void split_by_leaves(const group::Group& group, pb::Command::Expire& expire);
   // Returns false if the seal must be left out.
   bool make_seal_safe(pb::Command::Seal& seal) const;
   // Returns false if the write must be left out.
@@ -117,6 +122,7 @@ class SalvagedGroup final : private tree::NodeSource {
   pb::SavedGroup state_;
   std::vector<KeyRanges> holes_at_checkpoint_;
   uint64_t next_version_at_checkpoint_ = 0;
+  pb::WriteOutcomes outcomes_at_checkpoint_;
   // The holes of tree 0 that the group still owns, and those of them that have no rows at all.
   KeyRanges holes_;
   KeyRanges lost_;
@@ -129,6 +135,8 @@ class SalvagedGroup final : private tree::NodeSource {
   // differ from the other replicas' too.
   bool was_repaired_ = false;
   bool has_lost_retry_records_ = false;
+  // Whether a write was replayed with no known outcome, so that the holes' records may be wrong.
+  bool has_judged_writes_ = false;
   // If not, the request ID table may have other generations than the group's had.
   bool has_same_generations_ = true;
   // The dates of the request IDs of the writes that the replay left out.

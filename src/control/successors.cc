@@ -17,7 +17,8 @@ constexpr Duration kRound = 500ms;
 // The copy's last entries may never have been committed, and a later term may have fewer.
 bool Extent::is_reached_by(const pb::ReplicaReport& other) const {
   return era_of(other.last_term()) == era_of(raw(last.term)) &&
-         other.last_index() >= raw(committed) &&
+         other.last_index() >= raw(committed.position.index) &&
+         !raft::from_proto(other.terms()).contradicts(committed) &&
          std::pair(other.last_term(), other.last_index()) >=
              std::pair(raw(last.term), raw(last.index));
 }
@@ -43,7 +44,9 @@ Successors::Evidence Successors::find(const pb::Directory::Group& listed, const 
   for (const PeerId server : directory_.servers()) {
     if (!balance::names(listed, server) || server == transport_.self()) continue;
     if (asked_.empty()) round_ends_at_ = clock_.now() + kRound;
-    if (asked_.insert(server).second) transport_.to(server).add_control()->mutable_status_query();
+    if (asked_.insert(server).second) {
+      transport_.to(server).add_control()->mutable_status_query()->set_with_terms(true);
+    }
     for (const pb::ReplicaReport& report : answers_[server].replicas()) {
       if (report.group() != listed.id()) continue;
       if (report.serving()) evidence.leader = &report;

@@ -17,12 +17,12 @@ namespace roamtree::control {
 // How far a copy of a group has got.
 struct Extent {
   static Extent of(const replica::Replica& replica) {
-    return {{replica.last_term(), replica.last_index()}, replica.commit_index()};
+    return {{replica.last_term(), replica.last_index()}, replica.known_committed()};
   }
   bool is_reached_by(const pb::ReplicaReport& other) const;
 
   raft::LogPosition last;
-  raft::Index committed{};
+  raft::EntryId committed;
 };
 
 class Successors {

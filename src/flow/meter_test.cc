@@ -155,21 +155,25 @@ class Paths : public testing::Test {
       pb::Signal question;
       link.near.tell(loop.meter, loop.now(), question);
       loop.sleep(link.one_way);
-      link.far.hear(question, {}, loop.now());
+      link.far.hear(question, {}, 0, loop.now());
       loop.sleep(3ms);
       pb::Signal answer;
       link.far.tell(peer_meter_, loop.now(), answer);
       loop.sleep(link.one_way);
-      loop.meter.note_unexplained_delay(link.near.hear(answer, {}, loop.now()).value());
+      carried_bytes_ += bytes_per_exchange;
+      loop.meter.note_unexplained_delay(
+          link.near.hear(answer, {}, carried_bytes_, loop.now()).value());
     });
   }
 
   Loop loop;
   std::array<Link, 2> links;
+  uint64_t bytes_per_exchange = 100;
 
  private:
   Meter peer_meter_{loop};
   size_t exchanges_ = 0;
+  uint64_t carried_bytes_ = 0;
 };
 
 TEST_F(Paths, TimeTheRoundTripWithoutTheTimeThatThePeerHeldTheEcho) {
@@ -183,6 +187,16 @@ TEST_F(Paths, BlameThisMachineForAQueueOnlyIfItIsOnTheWayToEverybody) {
   EXPECT_EQ(exchange_for(1s).network, 0ms);
   links[1].one_way = 10ms;
   EXPECT_GT(exchange_for(1s).network, 10ms);
+}
+
+TEST_F(Paths, TakeALongDelayForAQueueOnlyWhileThereIsTrafficToFillIt) {
+  exchange_for(1s);
+  for (Link& link : links) link.one_way = 100ms;
+  bytes_per_exchange = 1 << 20;
+  EXPECT_TRUE(exchange_for(10s).congested);
+  bytes_per_exchange = 100;
+  EXPECT_FALSE(exchange_for(10s).congested);
+  EXPECT_EQ(links[0].near.round_trip(), 200ms);
 }
 
 TEST_F(Paths, TakeADelayThatLastsForTheLengthOfThePath) {

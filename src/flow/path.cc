@@ -13,6 +13,15 @@ constexpr Duration kSignalLife = 30s;
 constexpr Duration kEchoLife = 100ms;
 // A path may get longer for good, so its round trip is taken to grow by this part of the time.
 constexpr int kForgetting = 500;
+// A smaller rise in the round trip makes nobody refuse a call, and is left to that.
+constexpr Duration kLeastJump = 40ms;
+// A run of long round trips is judged once it has lasted this long, and has this many.
+constexpr Duration kShortestRun = 1s;
+constexpr int kFewestTrips = 4;
+// It is steady if the mean is within this part of the rise above the shortest.
+constexpr int kSteadiness = 4;
+// A process that carries no more than this in a round trip has not filled a queue.
+constexpr double kMostQuietBytes = 64 << 10;
 
 // Zero stands for no stamp.
 uint32_t stamp_of(Instant time) {
@@ -36,7 +45,8 @@ void Path::tell(const Meter& meter, Instant now, pb::Signal& stated) {
   }
 }
 
-std::optional<Duration> Path::hear(const pb::Signal& stated, const Signal& own, Instant now) {
+std::optional<Duration> Path::hear(const pb::Signal& stated, const Signal& own,
+                                   uint64_t carried_bytes, Instant now) {
   signal_ = Signal::from(stated);
   heard_at_ = now;
   stamp_us_ = stated.stamp_us();
@@ -45,7 +55,29 @@ std::optional<Duration> Path::hear(const pb::Signal& stated, const Signal& own, 
   if (stated.echo_us() == 0 || took < 0ns || took > kSignalLife) return std::nullopt;
   round_trip_ = timed_at_ ? std::min(round_trip_ + (now - *timed_at_) / kForgetting, took) : took;
   timed_at_ = now;
-  return std::max(took - round_trip_ - explained_by(own) - explained_by(signal_), Duration{});
+  const Duration unexplained = took - round_trip_ - explained_by(own) - explained_by(signal_);
+  if (unexplained < kLeastJump) {
+    long_trips_.reset();
+  } else {
+    note_long_trip(took, carried_bytes, now);
+  }
+  return std::max(unexplained, Duration{});
+}
+
+void Path::note_long_trip(Duration took, uint64_t carried_bytes, Instant now) {
+  if (!long_trips_) long_trips_ = LongTrips{.began = now, .carried_before = carried_bytes};
+  LongTrips& run = *long_trips_;
+  run.shortest = std::min(run.shortest, took);
+  run.sum += took;
+  run.count++;
+  if (run.count < kFewestTrips || now - run.began < kShortestRun) return;
+  const double bytes_per_trip =
+      static_cast<double>(carried_bytes - run.carried_before) * run.shortest / (now - run.began);
+  const Duration spread = run.sum / run.count - run.shortest;
+  if (bytes_per_trip <= kMostQuietBytes && spread <= (run.shortest - round_trip_) / kSteadiness) {
+    round_trip_ = run.shortest;
+  }
+  long_trips_.reset();
 }
 
 const Signal& Path::signal(Instant now) const {

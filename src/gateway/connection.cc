@@ -29,13 +29,19 @@ Connection::Connection(Stream stream, std::string host, SharedState& shared_stat
       conversation_(shared_state, caller_.connection,
                     [this, &sequencer](Ticket ticket, Call call) {
                       sequencer.add(caller_, ticket, std::move(call));
-                    }),
+                    },
+                    {.take =
+                         [this, &sequencer](Ticket ticket, const std::string& key) {
+                           sequencer.take_place(caller_, ticket, key);
+                         },
+                     .give_up = [this, &sequencer](
+                                    Ticket ticket) { sequencer.give_up_place(caller_, ticket); }}),
       client_timeout_(shared_state.settings.client_timeout),
       opened_at_(now) {}
 
-void Connection::note_event(uint32_t epoll_events) {
+void Connection::note_event(uint32_t epoll_events, Instant came_after) {
   if (!stream_) return;
-  stream_->note_event(epoll_events);
+  stream_->note_event(epoll_events, came_after);
   probe_if_hung_up();
 }
 
@@ -76,14 +82,20 @@ bool Connection::wants_input(Instant now) const {
 bool Connection::converse(std::span<char> buffer, Instant now) {
   const size_t bytes = wants_input(now) ? read(buffer) : 0;
   if (stream_->is_broken()) return false;
-  if (bytes > 0 && caller_.presence.was_silent(now)) stream_->acknowledge_now();
+  const bool ends_silence = bytes > 0 && caller_.presence.was_silent(now);
+  if (ends_silence) stream_->acknowledge_now();
   const bool has_unread = stream_->may_read();
-  caller_.presence.note_input(now, bytes, has_unread);
+  caller_.presence.note_input(now, bytes, has_unread, stream_->input_came_after());
+  // The date matters only if the input may be late. Asking after a silence keeps the count fresh.
+  if (ends_silence || (bytes > 0 && stream_->input_came_after() < now - kLateAfter / 2)) {
+    if (const auto age = stream_->age_of_input()) caller_.presence.date_input(now - *age);
+  }
   conversation_.note_unread_input(has_unread);
   const size_t output_before = conversation_.output().size();
   const bool has_commands_left = conversation_.advance(kCommandsPerTurn);
   if (conversation_.output().size() > output_before) caller_.presence.note_reply(now);
   if (conversation_.is_idle()) caller_.presence.note_idle();
+  conversation_.take_places_if_waiting();
   return has_commands_left;
 }
 

@@ -19,7 +19,7 @@ class Connection {
   Connection(Stream stream, std::string host, SharedState& shared_state, Caller caller,
              Sequencer& sequencer, Instant now);
 
-  void note_event(uint32_t epoll_events);
+  void note_event(uint32_t epoll_events, Instant came_after);
   Conversation& conversation() { return conversation_; }
   Caller& caller() { return caller_; }
 

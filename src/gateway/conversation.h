@@ -19,7 +19,7 @@ namespace roamtree::gateway {
 
 class Conversation {
  public:
-  Conversation(SharedState& shared_state, uint64_t id, StartCall start);
+  Conversation(SharedState& shared_state, uint64_t id, StartCall start, Places places = {});
   // A Conversation cannot be copied or moved, because its jobs point to its context.
   Conversation(const Conversation&) = delete;
 
@@ -48,6 +48,12 @@ class Conversation {
   void start_ready() {
     if (!is_backed_up()) pipeline_.start_ready(start_);
   }
+  // Call it after `advance`, once the replies have been noted.
+  void take_places_if_waiting() {
+    if (!is_backed_up()) pipeline_.take_places_if_waiting();
+  }
+  // Follow it with `advance`.
+  void note_place_awaited() { pipeline_.note_place_awaited(); }
 
   bool wants_input() const { return is_reading() && starved_ && !input_ended_ && !is_backed_up(); }
   std::string_view output() const { return std::string_view(output_).substr(consumed_); }
@@ -55,6 +61,10 @@ class Conversation {
   bool is_backed_up() const;
   // Whether every command that has arrived has been answered.
   bool is_idle() const { return starved_ && !has_unread_input_ && !login_ && pipeline_.is_empty(); }
+  // Whether the last input has completed one command at most, and nothing has come behind it.
+  bool is_command_alone() const {
+    return commands_in_input_ <= 1 && !reader_.has_more() && !has_unread_input_;
+  }
   // Whether all the output that there will ever be has been consumed.
   bool is_over() const;
   // Whether a scan has failed by closing, so that the end of the connection is its only answer.
@@ -85,10 +95,11 @@ class Conversation {
   RequestReader reader_;
   // The reader holds no whole command.
   bool starved_ = true;
+  size_t commands_in_input_ = 0;
   bool has_unread_input_ = false;
   bool input_ended_ = false;
   std::optional<Words> login_;
-  Pipeline pipeline_{context_.shared_state.rows};
+  Pipeline pipeline_;
   std::string output_;
   size_t consumed_ = 0;
 };

@@ -55,10 +55,15 @@ class ConversationTest : public testing::Test {
     std::string key;
   };
   std::vector<Running> calls;
+  int places = 0;
   SharedState shared_state{{}, Random(1)};
-  Conversation conversation{shared_state, 1, [this](Ticket ticket, const Call& call) {
+  Conversation conversation{shared_state,
+                            1,
+                            [this](Ticket ticket, const Call& call) {
                               calls.push_back({ticket, call.key + call.scan.from});
-                            }};
+                            },
+                            {.take = [this](Ticket, const std::string&) { places++; },
+                             .give_up = [this](Ticket) { places--; }}};
 };
 
 TEST_F(ConversationTest, WhileOthersHaveSpentTheBudgetOfRowsOnlyOneKeyIsReadAtATime) {
@@ -76,6 +81,35 @@ TEST_F(ConversationTest, WhileOthersHaveSpentTheBudgetOfRowsOnlyOneKeyIsReadAtAT
   answer("c");
   answer("d");
   EXPECT_EQ(shared_state.rows.used, 0);
+}
+
+TEST_F(ConversationTest, AWriteKeepsItsPlacesWhileItWaitsForTheBudgetAndStartsOnceOneIsAwaited) {
+  shared_state.rows.used = shared_state.rows.limit;
+  send("DEL a b\nDEL c d\n");
+  for (int turn = 0; turn < 2; turn++) conversation.take_places_if_waiting();
+  EXPECT_EQ(std::exchange(places, 0), 2);
+  EXPECT_THAT(running(), IsEmpty());
+  conversation.note_place_awaited();
+  conversation.advance();
+  EXPECT_THAT(running(), ElementsAre("a", "b"));
+  EXPECT_EQ(shared_state.rows.used, shared_state.rows.limit);
+  answer("a");
+  answer("b");
+  EXPECT_EQ(shared_state.rows.used, shared_state.rows.limit);
+  conversation.take_places_if_waiting();
+  EXPECT_THAT(running(), IsEmpty());
+  EXPECT_EQ(places, 2);
+  conversation.abandon();
+  conversation.abandon();
+  EXPECT_EQ(places, 0);
+}
+
+TEST_F(ConversationTest, AWriteThatHasWaitedStartsOnlyAsAReplyLeaves) {
+  send("RT.OVERLAP all\nGET slow\nSET seat 1\nSET seat 2\n");
+  answer("seat");
+  EXPECT_THAT(running(), ElementsAre("slow"));
+  answer("slow");
+  EXPECT_THAT(running(), ElementsAre("seat"));
 }
 
 TEST_F(ConversationTest, APageThatIsCostlyToMatchEndsEarlyAndTheNextGoesOnFromThere) {
@@ -202,12 +236,15 @@ TEST_F(ConversationTest, WithNoOverlapEvenReadsTakeTurns) {
 }
 
 TEST_F(ConversationTest, WithAllOverlappingOnlyASharedKeyHoldsACommandBack) {
-  send("RT.OVERLAP all\nSET a 1\nSET d 1\nRT.RANGE b d 5\nDEL c\nRT.RANGE a b 5\n");
+  send("RT.OVERLAP all\nSET a 1\nSET d 1\nRT.RANGE b d 5\nDEL c\nRT.RANGE d e 5\n");
   EXPECT_THAT(running(), ElementsAre("a", "d", "b"));
   answer("b");
-  EXPECT_THAT(running(), ElementsAre("a", "d", "c"));
+  // The DEL has waited, and so needs a reply to leave.
+  EXPECT_THAT(running(), ElementsAre("a", "d"));
   answer("a");
-  EXPECT_THAT(running(), ElementsAre("d", "c", "a"));
+  EXPECT_THAT(running(), ElementsAre("d", "c"));
+  answer("d");
+  EXPECT_THAT(running(), ElementsAre("c", "d"));
 }
 
 TEST_F(ConversationTest, AChangeOfRuleWaitsForTheCommandsUnderTheOld) {

@@ -27,6 +27,9 @@ constexpr int kMostAcceptsPerTurn = 64;
 constexpr Duration kSweepInterval = 500ms;
 // The gateway wakes for each sweep, so it has been paused if a turn takes this long.
 constexpr Duration kPause = kSweepInterval + kTimeForDeparted;
+// A pause may have begun at any time in a sleep, so input that has no date of its own is taken to
+// be as old as the poll before. Two sleeps must not make it look late.
+constexpr Duration kLongestSleep = kLateAfter / 5;
 // The time for clients to read their last replies, once the calls that were running at a stop have
 // ended.
 constexpr Duration kLastWords = 2s;
@@ -78,7 +81,11 @@ void Gateway::run() {
     look_for_pause();
     if (tls_) clock_watch_.look(clock_.now());
     if (stopping_ && listener_) wind_down();
-    if (may_accept_) accept_waiting();
+    if (may_accept_) {
+      accept_waiting();
+      // New connections are read in the same turn as the others, whose calls may have come later.
+      take_events(0ns);
+    }
     sequencer_.start_added();
     take_completions();
     if (clock_.now() >= sweep_at_) {
@@ -115,20 +122,24 @@ void Gateway::take_snapshot() {
 
 void Gateway::wait() {
   sequencer_.release_held();
+  sequencer_.refuse_overdue();
   std::unique_lock lock(mutex_);
   const bool sleeps = completions_.empty() && due_.empty() && due_users_.empty() &&
                       due_strangers_.empty() && !may_accept_ && !sequencer_.has_added();
   asleep_ = sleeps;
   lock.unlock();
-  const Instant wake_at = std::min({sweep_at_, logins_.next_due(), sequencer_.next_due(),
-                                    ending_.empty() ? kNever : ending_.front().first});
   const Instant began = clock_.now();
+  const Instant wake_at =
+      std::min({sweep_at_, logins_.next_due(), sequencer_.next_due(), sequencer_.next_timeout(),
+                ending_.empty() ? kNever : ending_.front().first,
+                connections_.empty() ? kNever : began + kLongestSleep});
   // The sequencer must hear of every hang-up, and one poll may not have room for all.
   size_t events = take_events(sleeps ? wake_at - began : 0ns);
   for (size_t taken = events; events == net::Poller::kMaxEvents && taken <= connections_.size();
        taken += events) {
     events = take_events(0ns);
   }
+  polled_at_ = began;
   if (!may_accept_) none_waited_at_ = began;
   if (!handshakes_) return;
   for (const uint64_t id : handshakes_->take_done()) due_.push_back(id);
@@ -140,7 +151,7 @@ size_t Gateway::take_events(Duration timeout) {
     const uint64_t tag = event.data.u64;
     may_accept_ |= tag == kListenerTag;
     if (const auto found = connections_.find(tag); found != connections_.end()) {
-      found->second->note_event(event.events);
+      found->second->note_event(event.events, polled_at_);
       note_departure(*found->second);
       due_.push_back(tag);
     }
@@ -211,16 +222,22 @@ void Gateway::admit(net::Descriptor socket, std::string host) {
   connections_by_host_[host]++;
   const Instant now = clock_.now();
   const Arrival arrival = arrival_of(socket);
-  // The kernel's ticks would date a script's connection before the end of its last one.
-  const bool has_waited = arrival.age >= kTimeForDeparted;
-  const Instant made_at = now - arrival.age;
   Stream stream =
       tls_ ? Stream(std::move(socket), *tls_, *handshakes_, host, id) : Stream(std::move(socket));
-  Presence presence(has_waited ? made_at : std::max(made_at, none_waited_at_), arrival.round_trip,
+  stream.note_event(0, none_waited_at_);
+  Presence presence(arrival.connected_at(now, none_waited_at_), arrival.round_trip,
                     stream.acknowledgement_detector());
   if (arrival.age >= kPause) presence.note_pause(now);
-  Caller caller{id, presence, stream.close_detector(), [this, id] { due_.push_back(id); },
-                [this, id] { return connections_.at(id)->conversation().keys_to_write(); }};
+  Caller caller{id,
+                presence,
+                stream.close_detector(),
+                [this, id] { due_.push_back(id); },
+                [this, id] { return connections_.at(id)->conversation().keys_to_write(); },
+                [this, id] { return connections_.at(id)->conversation().is_command_alone(); },
+                [this, id] {
+                  connections_.at(id)->conversation().note_place_awaited();
+                  due_.push_back(id);
+                }};
   connections_[id] = std::make_unique<Connection>(std::move(stream), std::move(host), shared_state_,
                                                   std::move(caller), sequencer_, now);
   count(id, *connections_[id], now);
@@ -269,7 +286,7 @@ void Gateway::take_completions() {
   lock.unlock();
   const Instant now = clock_.now();
   for (auto& [origin, result] : completions) {
-    sequencer_.note_end(origin);
+    if (!sequencer_.note_result(origin, result)) continue;
     const uint64_t id = origin.connection;
     Connection& connection = *connections_.at(id);
     connection.conversation().complete(origin.ticket, std::move(result));

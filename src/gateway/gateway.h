@@ -108,6 +108,8 @@ class Gateway {
   bool may_accept_ = false;
   // No connection that waits to be accepted had come by this time.
   Instant none_waited_at_ = clock_.now();
+  // The poller has reported all input that had come by this time.
+  Instant polled_at_ = clock_.now();
   Instant awake_at_ = clock_.now();
   std::atomic<bool> stopping_ = false;
   // When connections are next checked for timeouts, and when a stop gives up waiting for them.

@@ -75,10 +75,43 @@ void Pipeline::start_ready(const StartCall& start) {
     running_++;
     one_runs_alone_ = entry.job.runs_alone;
     rows_ += entry.rows;
-    budget_.used += entry.rows;
+    entry.budget_rows = entry.is_awaited && budget_.is_spent() ? 0 : entry.rows;
+    budget_.used += entry.budget_rows;
     for (const KeyRange& range : entry.ranges) busy_.emplace(range.low, range.high);
     entry.results.reserve(entry.job.calls.size());
-    start_wave(first_job_ + started_, start);
+    const uint64_t job = first_job_ + started_;
+    if (entry.job.is_write() && entry.job.calls.size() > kMaxRows) take_places(job);
+    start_wave(job, start);
+  }
+  first_fresh_job_ = first_job_ + entries_.size();
+  has_just_replied_ = false;
+}
+
+// A write behind other jobs needs none, since their replies bring evidence of its client.
+void Pipeline::take_places_if_waiting() {
+  if (started_ == 0 && waits_for_budget() && entries_.front().job.is_write())
+    take_places(first_job_);
+}
+
+void Pipeline::note_place_awaited() {
+  if (!entries_.empty()) entries_.front().is_awaited = true;
+}
+
+void Pipeline::take_places(uint64_t job) {
+  Entry& entry = entries_.at(job - first_job_);
+  if (std::exchange(entry.has_places, true)) return;
+  for (size_t index = 0; index < entry.job.calls.size(); index++) {
+    const Call& call = entry.job.calls[index];
+    if (!call.is_for_impossible_row()) places_.take({job, index}, call.key);
+  }
+}
+
+void Pipeline::give_up_places(uint64_t job) {
+  const Entry& entry = entries_.at(job - first_job_);
+  if (!entry.has_places) return;
+  // The last first, or a call that waits for several would be woken by each.
+  for (size_t index = entry.job.calls.size(); index > entry.results.size(); index--) {
+    places_.give_up({job, index - 1});
   }
 }
 
@@ -92,7 +125,7 @@ void Pipeline::start_wave(uint64_t job, const StartCall& start) {
     entry.results_missing++;
     start(ticket, std::move(call));
   }
-  if (entry.results_missing == 0) finish(entry);
+  if (entry.results_missing == 0) finish(job);
 }
 
 bool Pipeline::end_wave(Entry& entry) {
@@ -113,9 +146,12 @@ bool Pipeline::end_wave(Entry& entry) {
 
 bool Pipeline::may_start(const Entry& entry) const {
   if (rows_ + entry.rows > kMaxRows) return false;
-  if (budget_.is_spent() && entry.rows > (running_ == 0 ? 1 : 0)) return false;
+  if (budget_.is_spent() && !entry.is_awaited && entry.rows > (running_ == 0 ? 1 : 0)) return false;
   if (may_close_ > 0 && entry.job.is_write()) return false;
   if (running_ == 0) return true;
+  if (entry.job.is_write() && first_job_ + started_ < first_fresh_job_ && !has_just_replied_) {
+    return false;
+  }
   if (one_runs_alone_ || entry.job.runs_alone) return false;
   return std::ranges::none_of(entry.ranges, [&](const KeyRange& range) { return is_busy(range); });
 }
@@ -133,16 +169,18 @@ bool Pipeline::complete(Ticket ticket, Result result, const StartCall& start) {
   if (end_wave(entry)) {
     start_wave(ticket.job, start);
   } else {
-    finish(entry);
+    finish(ticket.job);
   }
   return entry.is_refused;
 }
 
-void Pipeline::finish(Entry& entry) {
+void Pipeline::finish(uint64_t job) {
+  Entry& entry = entries_.at(job - first_job_);
+  give_up_places(job);
   entry.is_finished = true;
   bytes_ -= std::exchange(entry.value_bytes, 0);
   running_--;
-  budget_.used -= entry.rows;
+  budget_.used -= entry.budget_rows;
   for (const KeyRange& range : entry.ranges) busy_.erase(range.low);
   const std::vector<Result> results = std::move(entry.results);
   if (!discards_replies_) entry.job.reply = reply_to(entry.job, results);
@@ -157,6 +195,7 @@ void Pipeline::finish(Entry& entry) {
 }
 
 void Pipeline::refuse_waiting(std::string_view reason) {
+  if (started_ < entries_.size()) give_up_places(first_job_ + started_);
   for (Entry& entry : entries_ | std::views::drop(started_)) {
     if (entry.job.calls.empty()) continue;
     entry = {.job = {.reply = reply::error(fmt::format("REFUSED Not run, because {}.", reason)),
@@ -188,6 +227,7 @@ bool Pipeline::take_replies(std::string& output) {
     may_close_ -= entry.job.fails_by_closing;
     entries_.pop_front();
     first_job_++;
+    has_just_replied_ = true;
   }
   return first_job_ > first_before;
 }

@@ -6,8 +6,13 @@
 // - No job starts after a write has ended in "unknown", since that write might yet come after it.
 // - A job that fails by closing gets no reply, nor does any behind it. So no write starts behind it
 //   until its reply has left, or a client that sends unanswered commands again would write twice.
+// - A client that has left unseen is noticed only by a reply (presence.h). So a write that has had
+//   to wait starts only as a reply leaves, and a job's later waves keep their places meanwhile.
 // - While the gateway's budget of rows is spent, a job starts only if it is for one key and nothing
 //   else of this connection's is running. So no connection can stop the simple commands of another.
+// - A write that waits for that budget keeps its places meanwhile. Once a call waits for one,
+//   the write starts regardless, since that call may hold the budget. Its rows hold no values, and
+//   then do not count, or such writes could keep the budget spent for good.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -27,13 +32,25 @@ namespace roamtree::gateway {
 // Makes a call. Its result is given to `complete` later, never from inside.
 using StartCall = std::function<void(Ticket, Call)>;
 
+// Keeps other connections' calls behind the writes of a job that takes several waves, or waits for
+// the budget of rows.
+struct Places {
+  std::function<void(Ticket, const std::string& key)> take = [](Ticket, const std::string&) {};
+  // For a call that will not be made after all.
+  std::function<void(Ticket)> give_up = [](Ticket) {};
+};
+
 class Pipeline {
  public:
-  explicit Pipeline(RowBudget& budget) : budget_(budget) {}
+  Pipeline(RowBudget& budget, Places places) : budget_(budget), places_(std::move(places)) {}
 
   // `bytes` is the size of the job's command.
   void add(Job job, size_t bytes);
   void start_ready(const StartCall& start);
+  // Call it after `start_ready` and `take_replies`, once the replies have been noted.
+  void take_places_if_waiting();
+  // Another call waits for one of the places. Follow it with `start_ready`.
+  void note_place_awaited();
   // This may start the job's next wave. Returns whether the job has ended in a refusal, and then
   // follow it with `refuse_waiting`.
   bool complete(Ticket ticket, Result result, const StartCall& start);
@@ -64,28 +81,39 @@ class Pipeline {
     Job job;
     size_t bytes = 0;
     size_t rows = 0;
+    // Those that count against the budget.
+    size_t budget_rows = 0;
     std::vector<KeyRange> ranges;
     // One for each call that has been started.
     std::vector<Result> results;
     size_t results_missing = 0;
     // The size of the values that earlier waves have found.
     size_t value_bytes = 0;
+    bool has_places = false;
+    bool is_awaited = false;
     bool is_finished = false;
     bool is_refused = false;
   };
 
   bool may_start(const Entry& entry) const;
   bool is_busy(const KeyRange& range) const;
+  void take_places(uint64_t job);
+  // Those of the calls that have not been made.
+  void give_up_places(uint64_t job);
   void start_wave(uint64_t job, const StartCall& start);
   // Returns whether the job may go on.
   bool end_wave(Entry& entry);
-  void finish(Entry& entry);
+  void finish(uint64_t job);
 
   RowBudget& budget_;
+  const Places places_;
   // The jobs that have started, followed by the jobs that wait.
   std::deque<Entry> entries_;
   uint64_t first_job_ = 0;
   size_t started_ = 0;
+  // The jobs from this one on have not had to wait for a reply.
+  uint64_t first_fresh_job_ = 0;
+  bool has_just_replied_ = false;
   size_t bytes_ = 0;
   // The rows that the started entries hold, or may come to.
   size_t rows_ = 0;

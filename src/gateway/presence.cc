@@ -31,7 +31,7 @@ Presence::Presence(Instant opened_at, Duration round_trip, std::function<Deliver
       unconfirmed_(opened_at),
       confirmed_(opened_at) {}
 
-void Presence::note_input(Instant now, size_t bytes, bool has_unread) {
+void Presence::note_input(Instant now, size_t bytes, bool has_unread, Instant came_after) {
   // Time in which the gateway did not look shows nothing of what was sent.
   if (looked_at_ < burst_ends_at_) {
     burst_ends_at_ += std::max(now - looked_at_ - hold_time_ / kLooksPerHold, Duration{});
@@ -39,10 +39,15 @@ void Presence::note_input(Instant now, size_t bytes, bool has_unread) {
   looked_at_ = now;
   if (bytes > 0 && busy_since_ == kNever) {
     busy_since_ = now;
-    // So short a burst has been read to its end.
-    if (bytes < kSegmentBytes && !departure_) heard_at_ = now;
+    // So short a burst has been read to its end. But an old one shows nothing of the present.
+    if (bytes < kSegmentBytes && !departure_ && came_after > now - kLateAfter) heard_at_ = now;
   }
   if (bytes > 0 && reads_ahead(now) && stalled_since(now) == kNever) read_ahead_at_ = now;
+  if (bytes > 0) {
+    input_came_after_ = came_after;
+    last_input_at_ = now;
+    has_undated_input_ = true;
+  }
   input_bytes_ += bytes;
   // A socket that was full may be empty for a round trip, though its sender has more.
   if (bytes > 0) is_backlogged_ = bytes >= kBacklogBytes;
@@ -99,10 +104,11 @@ bool Presence::note_departure(Instant now, Departure departure) {
   return is_first;
 }
 
-Presence::Verdict Presence::judge_write(Instant now, Duration held_for, IsUsedSince is_used_since) {
+Presence::Verdict Presence::judge_write(Instant now, Duration held_for, Instant safe_from,
+                                        IsUsedSince is_used_since) {
   if (departure_) return judge_departed(now, is_used_since);
   const Instant stall = stalled_since(now);
-  if (stall != kNever && is_used_since(stall)) return Verdict::kRefuse;
+  if (stall < safe_from && is_used_since(stall)) return Verdict::kRefuse;
   if (is_backlogged_ && now < pause_counts_until_) return Verdict::kRefuse;
 
   if (may_burst_hide_close(now) && is_used_since(known_open_at(now))) {
@@ -116,12 +122,14 @@ Presence::Verdict Presence::judge_write(Instant now, Duration held_for, IsUsedSi
   return is_used_since(heard_at_) ? begin_once_acknowledged(now, is_used_since) : Verdict::kBegin;
 }
 
+bool Presence::has_given_up(Instant now) const {
+  return departure_ &&
+         (departure_ == Departure::kGone || now - replied_at_ >= kTimeForDeparted ||
+          (departure_ == Departure::kHungUpAfterWaiting && replied_at_ <= busy_since_));
+}
+
 Presence::Verdict Presence::judge_departed(Instant now, IsUsedSince is_used_since) {
-  if (departure_ == Departure::kGone || now - replied_at_ >= kTimeForDeparted ||
-      (departure_ == Departure::kHungUpAfterWaiting && replied_at_ <= busy_since_) ||
-      is_used_since(departed_after_)) {
-    return Verdict::kRefuse;
-  }
+  if (has_given_up(now) || is_used_since(departed_after_)) return Verdict::kRefuse;
   return heard_at_ <= departed_by_ ? begin_once_acknowledged(now, is_used_since) : Verdict::kBegin;
 }
 
@@ -139,6 +147,14 @@ Presence::Verdict Presence::begin_once_acknowledged(Instant now, IsUsedSince is_
 bool Presence::may_burst_hide_close(Instant now) const {
   return (has_unread_ || looked_at_ < burst_ends_at_) && replied_at_ <= busy_since_ &&
          input_bytes_ < kBeyondSocketsBytes && (input_bytes_ >= kBacklogBytes || was_silent(now));
+}
+
+CallDate Presence::date_call(Instant now, bool is_alone) {
+  if (now - replied_at_ >= kLateAfter && std::exchange(has_undated_input_, false)) {
+    last_input_at_ = std::min(last_input_at_, now - delivery_().since_input);
+  }
+  const Instant latest = std::max(replied_at_, std::min(now, last_input_at_));
+  return {is_alone ? latest : std::clamp(input_came_after_, replied_at_, latest), latest};
 }
 
 bool Presence::was_silent(Instant now) const {

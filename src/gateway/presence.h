@@ -35,6 +35,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <cstddef>
 #include <functional>
 #include <optional>
@@ -47,8 +48,26 @@ namespace roamtree::gateway {
 // sends a command and closes its side, and is shorter than a client's usual read timeout.
 inline constexpr Duration kTimeForDeparted = 500ms;
 
+// A write may have been given up by the time of a call that comes this much later. It is shorter
+// than a client's read timeout, and far longer than a write takes without a fault. Otherwise the
+// writes to a hot key would queue.
+inline constexpr Duration kLateAfter = 100ms;
+
 // More than the sockets at both ends of a connection can hold.
 inline constexpr size_t kBeyondSocketsBytes = 16 << 20;
+
+// The kernel counts time in ticks of at most this.
+inline constexpr Duration kKernelTick = 10ms;
+
+// The bounds of when a call reached the kernel, which dates only a connection's last input.
+struct CallDate {
+  Instant earliest = kNever;
+  // Its client had not given it up before this, or else the close is just behind that input.
+  Instant latest = kNever;
+
+  // A call that came at this time or later may have been sent in place of this one.
+  Instant replaceable_from() const { return std::max(earliest + kLateAfter, latest - kKernelTick); }
+};
 
 enum class Departure { kHungUp, kHungUpAfterWaiting, kGone };
 
@@ -57,6 +76,8 @@ struct Delivery {
   bool has_unacknowledged = false;
   // If the client has no room for the rest: at least the time since its last packet.
   std::optional<Duration> silent_while_full;
+  // The time since the last input reached the kernel, which a pause of the gateway does not hide.
+  Duration since_input{};
 };
 
 class Presence {
@@ -67,8 +88,13 @@ class Presence {
 
   Presence(Instant opened_at, Duration round_trip, std::function<Delivery()> delivery);
 
-  // Call it after each chance to read, even if that gave no bytes.
-  void note_input(Instant now, size_t bytes, bool has_unread);
+  // Call it after each chance to read, even if that gave no bytes. None of them reached the
+  // kernel before `came_after`.
+  void note_input(Instant now, size_t bytes, bool has_unread, Instant came_after = kNever);
+  // All of the last input came at this time, by the kernel's ticks.
+  void date_input(Instant time) {
+    input_came_after_ = std::max(input_came_after_, time - kKernelTick);
+  }
   void note_reply(Instant now);
   // Every command that has arrived has been answered.
   void note_idle();
@@ -77,12 +103,20 @@ class Presence {
   // Returns whether it is the first.
   bool note_departure(Instant now, Departure departure);
 
-  Verdict judge_write(Instant now, Duration held_for, IsUsedSince is_used_since);
+  // Others' calls wait for the write, so no stall counts against it from `safe_from` on.
+  Verdict judge_write(Instant now, Duration held_for, Instant safe_from, IsUsedSince is_used_since);
   // Whether to read input for which the conversation has no use yet.
   bool reads_ahead(Instant now) const { return seeks_close_ && may_burst_hide_close(now); }
   // Whether input that comes now may have been lost and sent again, with a close behind it.
   bool was_silent(Instant now) const;
+  // Dates a call that is judged now. Neither bound is earlier than the last reply, which brings
+  // evidence for all that went before. `is_alone` tells that the input held no other command.
+  CallDate date_call(Instant now, bool is_alone = true);
+  // When the oldest of the commands since the connection was last idle was read, or kNever.
+  Instant busy_since() const { return busy_since_; }
   bool has_departed() const { return departure_.has_value(); }
+  // Whether it has left, and has not merely finished sending.
+  bool has_given_up(Instant now) const;
   // Whether the client has left, or could leave without the gateway hearing of it soon.
   bool may_have_left(Instant now) const {
     return departure_ || is_backlogged_ || stalled_since(now) != kNever;
@@ -109,6 +143,11 @@ class Presence {
   Instant confirmed_;
   // A hang-up that is noticed before this may have come in a long gap between replies.
   Instant gap_counts_until_ = Instant::min();
+
+  Instant input_came_after_ = kNever;
+  Instant last_input_at_ = kNever;
+  // The kernel has yet to be asked when that came.
+  bool has_undated_input_ = true;
 
   // These are about the input since the connection was last idle.
   Instant busy_since_ = kNever;

@@ -6,23 +6,80 @@
 namespace roamtree::gateway {
 namespace {
 
-// Shorter than a client's read timeout, and far longer than a write takes without a fault.
-// Otherwise the writes to a hot key would queue.
-constexpr Duration kLateAfter = 100ms;
 // The library asks about a slow write far more often than the kernel need be asked.
 constexpr Duration kTimeBetweenChecks = 50ms;
 // No event tells of an acknowledgement.
 constexpr Duration kTimeBetweenJudgements = 1ms;
+// Each search for overdue calls looks at every write.
+constexpr Duration kTimeBetweenSearches = 50ms;
+
+constexpr char kTooLong[] = "An earlier write to the key took too long.";
+constexpr char kClosed[] =
+    "Not run, because this connection had been closed, and the key may have been used since; read "
+    "the replies before you close.";
 
 Result refusal(std::string message) {
   return {.outcome = Outcome::kRefused, .message = std::move(message)};
 }
 
+// The part of a scan that comes before it reaches the key, if there is any.
+std::optional<Call> shorten(const Call& call, const std::string& key) {
+  if (call.kind != Call::Kind::kScan || call.scan.limit == 0) return std::nullopt;
+  // The library must see a bound that is too long, to refuse it.
+  if (std::max(call.scan.from.size(), call.scan.to.size()) > kMaxKeyBytes + 1) return std::nullopt;
+  Call part = call;
+  if (call.scan.reverse) {
+    part.scan.from = successor_of(key);
+  } else if (key > call.scan.from) {
+    part.scan.to = key;
+  } else {
+    return std::nullopt;
+  }
+  if (!part.range()) return std::nullopt;
+  return part;
+}
+
+CallDate date_call(Caller& caller, Instant now) {
+  return caller.presence.date_call(now, caller.is_command_alone());
+}
+
 }  // namespace
 
 void Sequencer::add(Caller& caller, Ticket ticket, Call call) {
-  added_.push_back(
-      {.origin = {caller.connection, ticket}, .call = std::move(call), .caller = &caller});
+  const Place place = claim_place(caller, ticket);
+  if (place.number != 0) writes_.at(place.number).taken_by = nullptr;
+  added_.push_back({.origin = {caller.connection, ticket, place.number},
+                    .call = std::move(call),
+                    .caller = &caller,
+                    .date = place.date,
+                    .is_overtaken = place.is_overtaken,
+                    .has_taken_place = place.number != 0});
+}
+
+void Sequencer::take_place(Caller& caller, Ticket ticket, const std::string& key) {
+  const Instant now = clock_.now();
+  const CallDate date = date_call(caller, now);
+  places_.emplace(
+      std::tuple(caller.connection, ticket.job, ticket.call),
+      Place{++last_number_, date,
+            now - date.earliest >= kLateAfter && is_overtaken(caller.connection, key, date)});
+  add_write(caller, last_number_, key, date);
+  Write& write = writes_.at(last_number_);
+  write.taken_by = &caller;
+  uses_.note(now, date.latest, caller.connection, {.kind = Call::Kind::kErase, .key = key});
+  // No reply leaves while it waits, so the one before it is no evidence against later calls.
+  write.pipeline_began = caller.presence.busy_since();
+  if (write.pipeline_began < date.earliest)
+    by_pipeline_.emplace(key, write.pipeline_began, last_number_);
+}
+
+void Sequencer::give_up_place(const Caller& caller, Ticket ticket) {
+  note_end({caller.connection, ticket, claim_place(caller, ticket).number});
+}
+
+Sequencer::Place Sequencer::claim_place(const Caller& caller, Ticket ticket) {
+  const auto place = places_.extract({caller.connection, ticket.job, ticket.call});
+  return place ? place.mapped() : Place{};
 }
 
 void Sequencer::release_held() {
@@ -38,10 +95,40 @@ void Sequencer::release_held() {
   }
 }
 
+void Sequencer::refuse_overdue() {
+  const Instant now = clock_.now();
+  if (now < next_timeout_) return;
+  Instant next = kNever;
+  for (auto& [number, write] : writes_) {
+    std::erase_if(write.followers, [&](const Waiting& waiting) {
+      const Instant due = waiting.since + timeout_;
+      if (due > now) {
+        next = std::min(next, due);
+        return false;
+      }
+      refuse_(waiting.origin, refusal(kTooLong));
+      return true;
+    });
+  }
+  next_timeout_ = std::max(next, now + kTimeBetweenSearches);
+}
+
 void Sequencer::start_added() {
   if (added_.empty()) return;
   const Instant now = clock_.now();
-  note_slow_writes(now);
+  if (now >= next_placing_) place_old_writes(now);
+  for (Waiting& waiting : added_) {
+    if (waiting.date.latest != kNever) continue;
+    waiting.date = date_call(*waiting.caller, now);
+    waiting.is_read_late = now - waiting.date.earliest >= kLateAfter;
+  }
+  if (std::ranges::any_of(added_, &Waiting::is_read_late)) {
+    // A write goes before every call of this turn that it would be refused for, if it can.
+    std::ranges::stable_sort(added_, {}, [](const Waiting& each) {
+      const Instant latest = each.date.latest;
+      return each.call.is_write() ? std::min(latest, each.date.replaceable_from() - 1ns) : latest;
+    });
+  }
   for (Waiting& waiting : std::exchange(added_, {})) {
     if (waiting.held_since == kNever &&
         reservation_.defers(waiting.origin.connection, waiting.call)) {
@@ -55,18 +142,31 @@ void Sequencer::start_added() {
   }
 }
 
-void Sequencer::note_slow_writes(Instant now) {
-  for (auto write = writes_.lower_bound(first_recent_);
-       write != writes_.end() && now - write->second.since >= kLateAfter; ++write) {
-    late_.emplace(write->second.key, write->first);
-    first_recent_ = write->first + 1;
-  }
+void Sequencer::place_old_writes(Instant now) {
+  next_placing_ = kNever;
+  const auto place_if_old = [&](Waiting& waiting) {
+    if (waiting.held_since == kNever || has_its_place(waiting)) return;
+    if (const Instant old_at = waiting.date.earliest + kLateAfter; now < old_at) {
+      next_placing_ = std::min(next_placing_, old_at);
+      return;
+    }
+    waiting.origin.number = ++last_number_;
+    add_write(*waiting.caller, last_number_, waiting.call.key, waiting.date);
+    note_use(now, waiting);
+  };
+  for (Waiting& waiting : added_) place_if_old(waiting);
+  for (auto& [due, waiting] : held_) place_if_old(waiting);
 }
 
 void Sequencer::judge(Waiting waiting) {
   if (waiting.call.is_write() && !admit_write(waiting)) return;
-  uses_.note(waiting.since, waiting.origin.connection, waiting.call);
-  start_or_wait(std::move(waiting), std::nullopt);
+  note_use(waiting.since, waiting);
+  const uint64_t number = waiting.origin.number;
+  if (start_or_wait(std::move(waiting), std::nullopt)) note_running(number);
+}
+
+void Sequencer::note_use(Instant now, const Waiting& waiting) {
+  uses_.note(now, waiting.date.latest, waiting.origin.connection, waiting.call);
 }
 
 bool Sequencer::admit_write(Waiting& waiting) {
@@ -74,40 +174,71 @@ bool Sequencer::admit_write(Waiting& waiting) {
   Presence& presence = waiting.caller->presence;
   const Instant now = waiting.since;
   const Duration held_for = now - waiting.held_since;
-  const Presence::Verdict verdict = presence.judge_write(now, held_for, [&](Instant time) {
+  const auto is_used_since = [&](Instant time) {
     return uses_.by_another_since(time, waiting.origin.connection, waiting.call.key);
-  });
+  };
+  // Once it has its place, later calls wait for it.
+  if (waiting.is_read_late && !has_its_place(waiting)) {
+    waiting.is_overtaken = is_overtaken(waiting.origin.connection, waiting.call.key, waiting.date);
+  }
+  const Instant safe_from = waiting.has_taken_place ? waiting.date.latest - kLateAfter : kNever;
+  const Presence::Verdict verdict =
+      waiting.is_overtaken ? kRefuse
+                           : presence.judge_write(now, held_for, safe_from, is_used_since);
   if (verdict == kBegin || verdict == kRefuse)
     reservation_.note_write(now, waiting.origin.connection);
   if (verdict == kRefuse || (verdict != kBegin && held_for >= timeout_)) {
     refuse_(waiting.origin,
             refusal(presence.has_departed()
-                        ? "Not run, because this connection had been closed, and the key may have "
-                          "been used since; read the replies before you close."
+                        ? kClosed
                         : "Not run, because it waited so long that it may have been given up, and "
                           "the key may have been used since."));
     return false;
   }
   // A close that is stuck can be older than the evidence, so later calls wait for a held write too.
-  if ((verdict == kBegin || presence.may_have_left(now)) && !has_its_place(waiting)) {
-    add_write(waiting);
+  const bool may_have_left = presence.may_have_left(now);
+  if (verdict == kBegin || may_have_left || waiting.is_read_late) {
+    const uint64_t number = waiting.origin.number;
+    const CallDate date = waiting.is_read_late ? waiting.date : CallDate{now, now};
+    if (!has_its_place(waiting)) {
+      add_write(*waiting.caller, number, waiting.call.key, date);
+      if (verdict != kBegin) note_use(now, waiting);
+    }
+    if (may_have_left) blocking_.emplace(waiting.call.key, number);
+    if (!waiting.call.write.should_give_up) stop_retries_if_departed(waiting);
   }
   if (verdict == kBegin) return true;
   if (verdict == kHoldAndReadAhead) waiting.caller->wake();
   if (verdict == kAwaitAcknowledgement && held_for == 0ms && reservation_.may_begin(now)) {
     reservation_.begin(now, waiting.origin.connection, waiting.caller->keys_to_write());
   }
+  if (!has_its_place(waiting))
+    next_placing_ = std::min(next_placing_, waiting.date.earliest + kLateAfter);
   held_.emplace(now + kTimeBetweenJudgements, std::move(waiting));
   return false;
 }
 
-void Sequencer::add_write(Waiting& waiting) {
-  const Origin& origin = waiting.origin;
-  const Presence& presence = waiting.caller->presence;
-  const auto has_departed = std::make_shared<std::atomic<bool>>(presence.has_departed());
-  if (presence.may_have_left(waiting.since)) late_.emplace(waiting.call.key, origin.number);
-  writes_.emplace_hint(writes_.end(), origin.number,
-                       Write{origin.connection, waiting.call.key, waiting.since, has_departed, {}});
+bool Sequencer::is_overtaken(uint64_t connection, const std::string& key, CallDate date) const {
+  const Instant late = date.replaceable_from();
+  // Those that are held have not used the key yet.
+  for (auto other = by_key_.lower_bound({key, Instant::min(), 0});
+       other != by_key_.end() && std::get<std::string>(*other) == key; ++other) {
+    const Write& write = writes_.at(std::get<uint64_t>(*other));
+    if (write.connection != connection && write.date.latest >= late) return true;
+  }
+  return uses_.by_a_call_from(late, connection, key);
+}
+
+void Sequencer::add_write(const Caller& caller, uint64_t number, const std::string& key,
+                          CallDate date) {
+  const auto has_departed = std::make_shared<std::atomic<bool>>(caller.presence.has_departed());
+  by_key_.emplace(key, date.earliest, number);
+  writes_.emplace_hint(writes_.end(), number,
+                       Write{caller.connection, key, date, has_departed, {}});
+}
+
+void Sequencer::stop_retries_if_departed(Waiting& waiting) {
+  const auto has_departed = writes_.at(waiting.origin.number).has_departed;
   const Instant old_at = waiting.since + kTimeForDeparted;
   waiting.call.write.should_give_up = [has_departed, has_closed = waiting.caller->has_closed,
                                        &clock = clock_, old_at, check_at = old_at]() mutable {
@@ -120,27 +251,110 @@ void Sequencer::add_write(Waiting& waiting) {
   };
 }
 
-void Sequencer::start_or_wait(Waiting waiting, Timeout timeout) {
-  if (Write* write = late_write_before(waiting))
-    return write->followers.push_back(std::move(waiting));
-  if (timeout && *timeout <= 0ms) {
-    return refuse_(waiting.origin, refusal("An earlier write to the key took too long."));
+bool Sequencer::start_or_wait(Waiting waiting, Timeout timeout) {
+  // Such writes would run one at a time, and keep others waiting until those gave up too.
+  if (waiting.call.is_write() && waiting.caller->presence.has_given_up(clock_.now())) {
+    refuse_(waiting.origin, refusal(kClosed));
+    return false;
   }
-  start_(waiting.origin, std::move(waiting.call), timeout);
+  Write* write = write_to_wait_for(waiting);
+  std::optional<Call> shortened;
+  if (write != nullptr && waiting.shortened_at != write->key) {
+    shortened = shorten(waiting.call, write->key);
+  }
+  if (write != nullptr && !shortened) {
+    next_timeout_ = std::min(next_timeout_, waiting.since + timeout_);
+    if (write->taken_by != nullptr) write->taken_by->note_place_awaited();
+    write->followers.push_back(std::move(waiting));
+    return false;
+  }
+  if (timeout && *timeout <= 0ms) {
+    refuse_(waiting.origin, refusal(kTooLong));
+    return false;
+  }
+  const Origin origin = waiting.origin;
+  if (shortened) {
+    waiting.shortened_at = write->key;
+    shortened_.emplace(origin.number, std::move(waiting));
+    start_(origin, std::move(*shortened), timeout);
+  } else {
+    start_(origin, std::move(waiting.call), timeout);
+  }
+  return true;
 }
 
-// Of several writes it finds the last, which is the likeliest to end last.
-Sequencer::Write* Sequencer::late_write_before(const Waiting& waiting) {
-  if (late_.empty()) return nullptr;
+Timeout Sequencer::time_left(const Waiting& waiting) const {
+  return std::chrono::floor<std::chrono::milliseconds>(timeout_ - (clock_.now() - waiting.since));
+}
+
+void Sequencer::note_running(uint64_t number) {
+  if (const auto write = writes_.find(number); write != writes_.end()) {
+    blocking_.emplace(write->second.key, number);
+  }
+}
+
+Sequencer::Write* Sequencer::write_to_wait_for(const Waiting& waiting) {
+  if (by_key_.empty()) return nullptr;
   const std::optional<KeyRange> range = waiting.call.range();
   if (!range) return nullptr;
-  for (auto first = late_.lower_bound({range->low, 0});
-       first != late_.end() && range->contains(first->first);
-       first = late_.upper_bound({first->first, UINT64_MAX})) {
-    if (first->second >= waiting.origin.number) continue;
-    return &writes_.at(std::prev(late_.lower_bound({first->first, waiting.origin.number}))->second);
+  const auto first_of = [&](const std::string& key) {
+    return by_key_.lower_bound({key, Instant::min(), 0});
+  };
+  auto low = first_of(range->low);
+  auto high = range->high.empty() ? by_key_.end() : first_of(range->high);
+  const bool reverse = waiting.call.scan.reverse;
+  while (low != high) {
+    const auto& key = std::get<std::string>(reverse ? *std::prev(high) : *low);
+    if (Write* write = write_to_wait_for(waiting, key)) return write;
+    if (reverse) {
+      high = first_of(key);
+    } else {
+      low = first_of(successor_of(key));
+    }
   }
   return nullptr;
+}
+
+// Of several blocking writes it finds the last, which is the likeliest to end last.
+Sequencer::Write* Sequencer::write_to_wait_for(const Waiting& waiting, const std::string& key) {
+  const auto later = blocking_.lower_bound({key, waiting.origin.number});
+  if (later != blocking_.begin() && std::prev(later)->first == key) {
+    return &writes_.at(std::prev(later)->second);
+  }
+  if (Write* write = old_write_in(by_key_, waiting, key)) return write;
+  // Each such erase would look older than the next, and they would run in single file.
+  if (waiting.has_taken_place && waiting.call.kind == Call::Kind::kErase) return nullptr;
+  return old_write_in(by_pipeline_, waiting, key);
+}
+
+Sequencer::Write* Sequencer::old_write_in(const DatedWrites& dated, const Waiting& waiting,
+                                          const std::string& key) {
+  const auto own = writes_.find(waiting.origin.number);
+  const Instant came_by = own == writes_.end() ? waiting.since : own->second.date.latest;
+  const auto too_recent = dated.upper_bound({key, came_by - kLateAfter, UINT64_MAX});
+  for (auto old = dated.lower_bound({key, Instant::min(), 0}); old != too_recent;
+       old = dated.upper_bound({key, std::get<Instant>(*old), UINT64_MAX})) {
+    const uint64_t number = std::get<uint64_t>(*old);
+    Write& write = writes_.at(number);
+    // A write of the same connection is of the same command, and so came at the same time.
+    if (number < waiting.origin.number && write.connection != waiting.origin.connection)
+      return &write;
+  }
+  return nullptr;
+}
+
+bool Sequencer::note_result(const Origin& origin, const Result& result) {
+  note_end(origin);
+  auto scan = shortened_.extract(origin.number);
+  if (!scan) return true;
+  Waiting& waiting = scan.mapped();
+  // A write's key need not be fit for a bound, so only the whole scan can be called bad input.
+  const bool is_answer = result.ok() ? result.rows.size() == waiting.call.scan.limit
+                                     : result.outcome != Outcome::kBadInput;
+  if (is_answer) return true;
+  const Timeout left = time_left(waiting);
+  start_or_wait(std::move(waiting), left);
+  return false;
 }
 
 void Sequencer::note_end(const Origin& origin) {
@@ -148,11 +362,18 @@ void Sequencer::note_end(const Origin& origin) {
   if (found == writes_.end()) return;
   Write ended = std::move(found->second);
   writes_.erase(found);
-  if (!late_.empty()) late_.erase({ended.key, origin.number});
+  by_key_.erase({ended.key, ended.date.earliest, origin.number});
+  by_pipeline_.erase({ended.key, ended.pipeline_began, origin.number});
+  blocking_.erase({ended.key, origin.number});
+  std::vector<uint64_t> started;
   for (Waiting& waiting : ended.followers) {
-    const Duration left = timeout_ - (clock_.now() - waiting.since);
-    start_or_wait(std::move(waiting), std::chrono::floor<std::chrono::milliseconds>(left));
+    const Timeout left = time_left(waiting);
+    const uint64_t number = waiting.origin.number;
+    if (start_or_wait(std::move(waiting), left)) {
+      started.push_back(number);
+    }
   }
+  for (const uint64_t number : started) note_running(number);
 }
 
 void Sequencer::note_departure(Caller& caller, Departure departure) {
@@ -160,7 +381,7 @@ void Sequencer::note_departure(Caller& caller, Departure departure) {
   for (const auto& [number, write] : writes_) {
     if (write.connection != caller.connection) continue;
     *write.has_departed = true;
-    late_.emplace(write.key, number);
+    blocking_.emplace(write.key, number);
   }
 }
 

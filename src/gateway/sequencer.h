@@ -2,17 +2,25 @@
 // take effect after a command that the client sends later, on another connection. It does no I/O.
 //
 //  1. A write begins only if its connection's Presence (presence.h) allows that.
-//  2. A call waits for every *late* write to its keys that began before it. A write is late if its
-//     client may have left, or once it has run for a tenth of a second, in case the gateway is
-//     never told.
+//  2. A call waits for every earlier write to its keys that is running, since any client may have
+//     left unseen. It also waits for those that have yet to start, if their client may have left,
+//     or if they may have come a tenth of a second before it, and been given up by then. A write
+//     has its *place* in that order before its wave has begun, if it was read late, and once it has
+//     been held for that long. One that is read only after a call that may have been sent in its
+//     place is refused.
+//     **A write's age counts from the earliest that it can have come, to the latest that the other
+//     call can have.** Calls that are read late go in the order of their connections' last input,
+//     since a client gives up only after that.
 //  3. The running writes of a client that has left soon stop being retried. If one then ends in
 //     "unknown", the library keeps it before all later calls (client/abandoned_writes.h).
 //  4. A call is judged only after the gateway has polled its sockets once more, and so has heard of
 //     every close that reached it before that call did.
 //  5. Calls for keys that another connection has reserved (reservation.h) are judged afterwards, in
 //     the order in which they came.
+//  6. A scan may have all its rows before it reaches such a write. So it first runs *shortened*, up
+//     to that key, and waits only if that gives too few.
 //
-// Other writes to one key run together, so a hot key is no slower for this.
+// Other writes that have waited for the same ones start together, so a hot key has no queue.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -25,6 +33,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -47,6 +56,10 @@ struct Caller {
   std::function<void()> wake;
   // The keys of the writes that have been read, and not yet added.
   std::function<std::vector<std::string>()> keys_to_write;
+  // Whether the last input held one command and no more, so that it dates that command.
+  std::function<bool()> is_command_alone = [] { return true; };
+  // Tells that a call waits for one of the places that it has taken.
+  std::function<void()> note_place_awaited = [] {};
 };
 
 // Names a call among those of all connections.
@@ -69,14 +82,24 @@ class Sequencer {
 
   // The caller must stay where it is until the call has ended.
   void add(Caller& caller, Ticket ticket, Call call);
+  // Gives a write its place before it is made. It must then be added, or give its place up, and
+  // the caller must stay where it is until then.
+  void take_place(Caller& caller, Ticket ticket, const std::string& key);
+  void give_up_place(const Caller& caller, Ticket ticket);
   bool has_added() const { return !added_.empty(); }
   // When a write that is held is next due. Call `release_held` then, before a poll.
   Instant next_due() const {
     return std::min(held_.empty() ? kNever : held_.begin()->first, reservation_.ends_at());
   }
   void release_held();
+  // Refuses the calls that have waited for other writes until their timeout. Call it at each turn,
+  // and no later than `next_timeout`.
+  void refuse_overdue();
+  Instant next_timeout() const { return next_timeout_; }
   // Call it after a poll, once the departures that the poll showed have been noted.
   void start_added();
+  // Returns false if the result is no answer, and the call will be started or refused once more.
+  bool note_result(const Origin& origin, const Result& result);
   void note_end(const Origin& origin);
 
   // It may be called again for the same caller.
@@ -90,28 +113,57 @@ class Sequencer {
     // When it was first judged, and last.
     Instant held_since = kNever;
     Instant since{};
+    CallDate date;
+    bool is_read_late = false;
+    bool is_overtaken = false;
+    bool has_taken_place = false;
+    // The key at which a scan was last cut short.
+    std::optional<std::string> shortened_at;
   };
-  // A write that is running, waits for another, or is held while its client may have left.
+  struct Place {
+    uint64_t number = 0;
+    CallDate date;
+    bool is_overtaken = false;
+  };
+  // A write that has its place.
   struct Write {
     uint64_t connection = 0;
     std::string key;
-    Instant since{};
+    CallDate date;
     // The library's thread reads this.
     std::shared_ptr<std::atomic<bool>> has_departed;
     std::vector<Waiting> followers;
+    // Set from `take_place` until the write is added.
+    const Caller* taken_by = nullptr;
+    Instant pipeline_began = kNever;
   };
+  // Keys, dates and numbers.
+  using DatedWrites = absl::btree_set<std::tuple<std::string, Instant, uint64_t>>;
 
-  void note_slow_writes(Instant now);
+  // It precedes every judgement, so no call that came a tenth of a second later has gone first.
+  void place_old_writes(Instant now);
   void judge(Waiting waiting);
+  // A write uses its key as soon as it has its place, since those that follow will run after it.
+  void note_use(Instant now, const Waiting& waiting);
   // Returns whether the write may begin. Otherwise it has been refused, or is held.
   bool admit_write(Waiting& waiting);
   bool has_its_place(const Waiting& waiting) const {
-    return waiting.held_since != kNever && writes_.contains(waiting.origin.number);
+    return writes_.contains(waiting.origin.number);
   }
-  void add_write(Waiting& waiting);
-  void start_or_wait(Waiting waiting, Timeout timeout);
-  // Returns null if the call need not wait.
-  Write* late_write_before(const Waiting& waiting);
+  // Whether a write that was read late comes after a call that may have been sent in its stead.
+  bool is_overtaken(uint64_t connection, const std::string& key, CallDate date) const;
+  void add_write(const Caller& caller, uint64_t number, const std::string& key, CallDate date);
+  // Its number is zero if the call has taken no place.
+  Place claim_place(const Caller& caller, Ticket ticket);
+  void stop_retries_if_departed(Waiting& waiting);
+  // Returns whether it has started.
+  bool start_or_wait(Waiting waiting, Timeout timeout);
+  Timeout time_left(const Waiting& waiting) const;
+  void note_running(uint64_t number);
+  // Returns null if the call need not wait. For a scan, it is the write that it would reach first.
+  Write* write_to_wait_for(const Waiting& waiting);
+  Write* write_to_wait_for(const Waiting& waiting, const std::string& key);
+  Write* old_write_in(const DatedWrites& dated, const Waiting& waiting, const std::string& key);
 
   const Duration timeout_;
   const Clock& clock_;
@@ -120,12 +172,22 @@ class Sequencer {
 
   std::vector<Waiting> added_;
   std::multimap<Instant, Waiting> held_;
+  // No held write needs a place before this.
+  Instant next_placing_ = kNever;
+  Instant next_timeout_ = kNever;
   uint64_t last_number_ = 0;
   // By their numbers.
   absl::btree_map<uint64_t, Write> writes_;
-  // The keys and numbers of the late writes. All writes below `first_recent_` are late.
-  absl::btree_set<std::pair<std::string, uint64_t>> late_;
-  uint64_t first_recent_ = 0;
+  // All of them, with their earliest dates.
+  DatedWrites by_key_;
+  // Those that took their places behind a reply, with the times at which their pipelines began.
+  DatedWrites by_pipeline_;
+  // The keys and numbers of those that run, or whose client may have left.
+  absl::btree_set<std::pair<std::string, uint64_t>> blocking_;
+  // The places of those that have yet to be added, by their connections and tickets.
+  absl::btree_map<std::tuple<uint64_t, uint64_t, size_t>, Place> places_;
+  // The scans that are running shortened, by their numbers.
+  absl::btree_map<uint64_t, Waiting> shortened_;
   KeyUses uses_;
   Reservation reservation_;
   std::vector<Waiting> deferred_;

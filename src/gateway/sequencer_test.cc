@@ -4,6 +4,8 @@
 
 #include <map>
 
+#include "base/known_issue.h"
+
 namespace roamtree::gateway {
 namespace {
 
@@ -22,7 +24,7 @@ class SequencerTest : public testing::Test, private Clock {
     Caller fresh{connection,
                  Presence(time, 1ms,
                           [this] {
-                            return Delivery{!replies_arrive, silent_while_full};
+                            return Delivery{!replies_arrive, silent_while_full, since_input};
                           }),
                  [this] { return kernel_has_seen_close; }, [] {}, [this] { return keys_to_write; }};
     return callers.try_emplace(connection, std::move(fresh)).first->second;
@@ -31,6 +33,7 @@ class SequencerTest : public testing::Test, private Clock {
     for (const Instant until = time + length; time < until;) {
       time += 1ms;
       sequencer.release_held();
+      sequencer.refuse_overdue();
       sequencer.start_added();
     }
   }
@@ -49,6 +52,12 @@ class SequencerTest : public testing::Test, private Clock {
     presence.note_input(time, 1448, false);
     send(1, {kPut, "seat", name});
     return presence;
+  }
+  // Several commands have gathered since the test began, and the last came `age` ago.
+  void read_pipeline(uint64_t connection, Duration age) {
+    since_input = age;
+    caller(connection).is_command_alone = [] { return false; };
+    caller(connection).presence.note_input(time, 100, false, Instant{});
   }
   void send(uint64_t connection, Call call) {
     sequencer.add(caller(connection), {}, std::move(call));
@@ -74,6 +83,7 @@ class SequencerTest : public testing::Test, private Clock {
   bool kernel_has_seen_close = false;
   bool replies_arrive = true;
   std::optional<Duration> silent_while_full;
+  Duration since_input{};
   std::vector<std::string> keys_to_write;
   size_t refused = 0;
   Instant time{};
@@ -84,9 +94,375 @@ class SequencerTest : public testing::Test, private Clock {
                       [this](Origin, const Result&) { refused++; }};
 };
 
-TEST_F(SequencerTest, WritesToOneKeyRunTogetherUntilOneIsSlow) {
+TEST_F(SequencerTest, CallsWaitForARunningWriteThoughNothingShowsThatItsClientHasLeft) {
   send(1, {kPut, "seat", "a"});
   send(2, {kPut, "seat", "b"});
+  send(3, {kGet, "seat", "c"});
+  send(4, {.kind = kScan, .value = "d", .scan = {.from = "row"}});
+  EXPECT_THAT(names(), ElementsAre("a"));
+  end("a");
+  send(5, {kPut, "seat", "e"});
+  EXPECT_THAT(names(), ElementsAre("b", "c", "d"));
+}
+
+TEST_F(SequencerTest, WritesThatCameTogetherStartTogetherHoweverLongTheyWaited) {
+  send(1, {kPut, "seat", "a"});
+  send(2, {kPut, "seat", "b"});
+  send(3, {kPut, "seat", "c"});
+  time += 150ms;
+  read_elsewhere("aisle");
+  end("a");
+  EXPECT_THAT(names(), ElementsAre("b", "c"));
+}
+
+TEST_F(SequencerTest, AWriteThatIsGivenUpUnseenJustAfterItCameKeepsItsOrder) {
+  send(1, {kPut, "seat", "another's"});
+  send(2, {kPut, "seat", "given up"});
+  time += 50ms;
+  send(3, {kPut, "seat", "sale"});
+  end("another's");
+  EXPECT_KNOWN_ISSUE("D25", !running.contains("sale"));
+}
+
+TEST_F(SequencerTest, AWriteThatIsReadAfterALaterOneKeepsItsOrder) {
+  caller(1), caller(2);
+  time += 2s;
+  send(2, {kPut, "seat", "sale"});
+  since_input = 1s;
+  send(1, {kPut, "seat", "given up"});
+  wait_out_holds();
+  EXPECT_THAT(names(), ElementsAre("given up"));
+}
+
+TEST_F(SequencerTest, AWriteThatCameInAPauseGoesBeforeThoseThatCameFarLater) {
+  caller(1), caller(2);
+  time += 2s;
+  since_input = 1s;
+  send(1, {kPut, "seat", "given up"});
+  send(2, {kPut, "seat", "another's"});
+  since_input = 0s;
+  send(3, {kPut, "seat", "sale"});
+  EXPECT_THAT(names(), IsEmpty());
+  wait_out_holds();
+  end("given up");
+  end("another's");
+  EXPECT_THAT(names(), ElementsAre("sale"));
+}
+
+TEST_F(SequencerTest, AWriteThatIsReadLateIsRefusedIfAFarLaterCallHasGoneFirst) {
+  caller(1), caller(2), caller(3), caller(4);
+  time += 2s;
+  since_input = 200ms;
+  send(1, {kPut, "seat", "sale"});
+  send(2, {kGet, "aisle", "read"});
+  since_input = 1s;
+  send(3, {kPut, "seat", "given up"});
+  send(4, {kPut, "aisle", "given up too"});
+  wait_out_holds();
+  EXPECT_THAT(names(), ElementsAre("read", "sale"));
+  EXPECT_EQ(refused, 2);
+}
+
+TEST_F(SequencerTest, SoIsOneThatWasReadAtOnceButHadToWaitForTheBudget) {
+  caller(1).presence.note_input(time, 100, false);
+  time += 100ms;
+  read_elsewhere("seat");
+  time += 50ms;
+  since_input = 150ms;
+  send(1, {kErase, "seat", "given up"});
+  EXPECT_EQ(refused, 1);
+}
+
+TEST_F(SequencerTest, AndOneThatTakesItsPlaceLate) {
+  caller(1).presence.note_input(time, 100, false);
+  time += 100ms;
+  read_elsewhere("seat");
+  time += 50ms;
+  since_input = 150ms;
+  sequencer.take_place(caller(1), {}, "seat");
+  send(1, {kErase, "seat", "given up"});
+  EXPECT_EQ(refused, 1);
+}
+
+TEST_F(SequencerTest, AndOneThatCameInAPauseWithALaterCommandBehindIt) {
+  caller(1);
+  time += 1s;
+  read_pipeline(1, 15ms);
+  send(1, {kPut, "seat", "given up"});
+  send(2, {kPut, "seat", "sale"});
+  wait_out_holds();
+  EXPECT_THAT(names(), ElementsAre("given up"));
+  end("given up");
+  EXPECT_THAT(names(), ElementsAre("sale"));
+}
+
+TEST_F(SequencerTest, SuchAWriteKeepsItsOrderBehindOneThatIsKnownToBeRecent) {
+  caller(1), caller(3);
+  time += 1s;
+  since_input = 50ms;
+  sequencer.take_place(caller(3), {}, "seat");
+  read_pipeline(1, 15ms);
+  send(1, {kPut, "seat", "given up"});
+  send(2, {kPut, "seat", "sale"});
+  EXPECT_THAT(names(), IsEmpty());
+  EXPECT_EQ(refused, 0);
+}
+
+TEST_F(SequencerTest, SuchAWriteIsRefusedOnlyForACallThatCameAfterItsClientsLastInput) {
+  caller(1), caller(2);
+  time += 900ms;
+  read_elsewhere("aisle");
+  time += 100ms;
+  read_elsewhere("seat");
+  for (const uint64_t connection : {1, 2}) read_pipeline(connection, 15ms);
+  send(1, {kPut, "seat", "given up"});
+  send(2, {kPut, "aisle", "still wanted"});
+  wait_out_holds();
+  EXPECT_THAT(names(), ElementsAre("still wanted"));
+  EXPECT_EQ(refused, 1);
+}
+
+TEST_F(SequencerTest, NorForOneThatCameJustBeforeAndIsReadInTheSameTurn) {
+  caller(1), caller(2);
+  time += 150ms;
+  since_input = 20ms;
+  caller(2).presence.date_call(time);
+  sequencer.add(caller(2), {}, {.kind = kScan, .value = "scan"});
+  read_pipeline(1, 15ms);
+  send(1, {kPut, "seat", "still wanted"});
+  EXPECT_THAT(names(), ElementsAre("still wanted"));
+  EXPECT_EQ(refused, 0);
+}
+
+TEST_F(SequencerTest, NorForItsOwnCommandsOtherCalls) {
+  caller(1);
+  time += 150ms;
+  read_pipeline(1, 1ms);
+  for (const char* name : {"first", "second"}) sequencer.add(caller(1), {}, {kErase, "seat", name});
+  sequencer.start_added();
+  EXPECT_EQ(refused, 0);
+}
+
+TEST_F(SequencerTest, AWriteKeepsItsPlaceWhileItIsHeld) {
+  caller(1);
+  time += 300ms;
+  send(1, {kPut, "seat", "given up"});
+  time += 100ms;
+  send(2, {kGet, "seat", "read"});
+  wait_out_holds();
+  EXPECT_THAT(names(), ElementsAre("given up"));
+  end("given up");
+  EXPECT_THAT(names(), ElementsAre("read"));
+}
+
+TEST_F(SequencerTest, APipelineThatIsReadLateIsNoEvidenceThatItsClientIsStillThere) {
+  caller(1);
+  time += 1s;
+  read_elsewhere("seat");
+  time += 5ms;
+  read_pipeline(1, 800ms);
+  caller(1).presence.note_reply(time);
+  replies_arrive = false;
+  send(1, {kPut, "seat", "behind a reply"});
+  pass(50ms);
+  EXPECT_THAT(names(), IsEmpty());
+  replies_arrive = true;
+  pass(1ms);
+  EXPECT_THAT(names(), ElementsAre("behind a reply"));
+}
+
+TEST_F(SequencerTest, AWriteNeedsEvidenceBeforeItWaitsForOneThatHasOnlyItsPlace) {
+  caller(1), caller(2);
+  time += 1s;
+  read_pipeline(1, 800ms);
+  caller(1).presence.note_reply(time);
+  time += kOneHold;
+  send(2, {kPut, "seat", "sale"});
+  sequencer.take_place(caller(2), {1, 0}, "aisle");
+  replies_arrive = false;
+  for (const char* key : {"seat", "aisle"}) send(1, {kPut, key, key});
+  pass(50ms);
+  ASSERT_THAT(names(), ElementsAre("sale"));
+  end("sale");
+  sequencer.give_up_place(caller(2), {1, 0});
+  EXPECT_THAT(names(), IsEmpty());
+}
+
+TEST_F(SequencerTest, AReplyDoesNotMakeAWriteThatTakesItsPlaceLookNew) {
+  caller(1).presence.note_input(time, 100, false);
+  time += 300ms;
+  caller(1).presence.note_reply(time);
+  for (const size_t call : {0, 1, 2}) sequencer.take_place(caller(1), {0, call}, "seat");
+  time += 10ms;
+  send(2, {kGet, "seat", "read"});
+  EXPECT_THAT(names(), IsEmpty());
+  for (const size_t call : {0, 1, 2})
+    sequencer.add(caller(1), {0, call}, {kErase, "seat", std::to_string(call)});
+  sequencer.start_added();
+  end("0");
+  EXPECT_THAT(names(), ElementsAre("1", "2"));
+}
+
+TEST_F(SequencerTest, ButPipelinedDelsThatTakeTheirPlacesTogetherRunTogether) {
+  for (const uint64_t connection : {1, 2}) caller(connection).presence.note_input(time, 100, false);
+  time += 300ms;
+  for (const uint64_t connection : {1, 2}) {
+    caller(connection).presence.note_reply(time);
+    sequencer.take_place(caller(connection), {}, "seat");
+  }
+  send(3, {kPut, "seat", "sale"});
+  send(2, {kErase, "seat", "second"});
+  wait_out_holds();
+  ASSERT_THAT(names(), ElementsAre("second"));
+  end("second");
+  send(1, {kErase, "seat", "first"});
+  wait_out_holds();
+  ASSERT_THAT(names(), ElementsAre("first"));
+  end("first");
+  EXPECT_THAT(names(), ElementsAre("sale"));
+}
+
+TEST_F(SequencerTest, AndOneThatHadToWaitAfterAReply) {
+  caller(1).presence.note_input(time, 100, false);
+  time += 1ms;
+  caller(1).presence.note_reply(time);
+  time += 100ms;
+  read_elsewhere("seat");
+  time += 50ms;
+  since_input = 151ms;
+  send(1, {kErase, "seat", "given up"});
+  EXPECT_EQ(refused, 1);
+}
+
+TEST_F(SequencerTest, CallsThatAreReadLateInOneTurnAreJudgedInTheOrderInWhichTheyCame) {
+  caller(1), caller(2);
+  time += 150ms;
+  caller(2).presence.date_call(time);
+  since_input = 140ms;
+  sequencer.add(caller(2), {}, {kPut, "seat", "later"});
+  send(1, {kPut, "seat", "earlier"});
+  EXPECT_THAT(names(), ElementsAre("earlier"));
+  EXPECT_EQ(refused, 0);
+}
+
+TEST_F(SequencerTest, ACallThatWaitsForALongDelIsRefusedAtItsTimeout) {
+  sequencer.take_place(caller(1), {}, "seat");
+  time += 100ms;
+  send(2, {kGet, "seat", "read"});
+  pass(1s);
+  send(3, {kGet, "seat", "second"});
+  pass(1s);
+  send(4, {kGet, "seat", "third"});
+  pass(8s - 1ms);
+  EXPECT_EQ(refused, 0);
+  pass(1ms);
+  EXPECT_EQ(refused, 1);
+  pass(1s);
+  EXPECT_EQ(refused, 2);
+  sequencer.give_up_place(caller(1), {});
+  EXPECT_THAT(names(), ElementsAre("third"));
+}
+
+TEST_F(SequencerTest, WritesThatTookTheirPlacesTogetherStartTogether) {
+  for (const size_t call : {0, 1, 2}) sequencer.take_place(caller(1), {0, call}, "seat");
+  for (const size_t call : {0, 1, 2})
+    sequencer.add(caller(1), {0, call}, {kErase, "seat", std::to_string(call)});
+  sequencer.start_added();
+  end("0");
+  EXPECT_THAT(names(), ElementsAre("1", "2"));
+}
+
+TEST_F(SequencerTest, AWriteThatTookItsPlaceIsNotRefusedForTheCallsThatWaitForIt) {
+  caller(1).presence.note_input(time, 100, false);
+  sequencer.take_place(caller(1), {}, "seat");
+  time += 2s;
+  send(2, {kGet, "seat", "read"});
+  send(1, {kErase, "seat", "last wave"});
+  wait_out_holds();
+  EXPECT_THAT(names(), ElementsAre("last wave"));
+}
+
+TEST_F(SequencerTest, CallsWaitForAPlaceUntilItsWriteHasEndedOrItIsGivenUp) {
+  sequencer.take_place(caller(1), {0, 0}, "seat");
+  sequencer.take_place(caller(1), {0, 1}, "aisle");
+  time += 100ms;
+  send(2, {kPut, "seat", "sale"});
+  send(3, {kGet, "aisle", "read"});
+  send(1, {kErase, "seat", "wave"});
+  EXPECT_THAT(names(), ElementsAre("wave"));
+  end("wave");
+  EXPECT_THAT(names(), ElementsAre("sale"));
+  sequencer.give_up_place(caller(1), {0, 1});
+  EXPECT_THAT(names(), ElementsAre("read", "sale"));
+}
+
+TEST_F(SequencerTest, AWaitingWriteWhoseClientHasGivenUpDoesNotStart) {
+  send(1, {kPut, "seat", "first"});
+  send(2, {kPut, "seat", "given up"});
+  send(3, {kPut, "seat", "still wanted"});
+  sequencer.note_departure(caller(2), Departure::kHungUpAfterWaiting);
+  end("first");
+  EXPECT_EQ(refused, 1);
+  sequencer.note_end({.number = 2});
+  EXPECT_THAT(names(), ElementsAre("still wanted"));
+}
+
+TEST_F(SequencerTest, AShortScanDoesNotWaitForAWriteFarBeyondItsRows) {
+  send(1, {kPut, "seat", "write"});
+  send(2, {.kind = kScan, .value = "scan", .scan = {.from = "aisle", .limit = 1}});
+  ASSERT_TRUE(running.contains("scan"));
+  EXPECT_EQ(running.at("scan").call.scan.to, "seat");
+  EXPECT_TRUE(sequencer.note_result(running.at("scan").origin, {.rows = {{"row"}}}));
+}
+
+TEST_F(SequencerTest, AScanThatFindsTooFewRowsBeforeAWriteWaitsForItAndRunsAgain) {
+  for (const char* key : {"box", "seat"}) send(1, {kPut, key, key});
+  send(2, {.kind = kScan, .value = "scan", .scan = {.from = "aisle", .limit = 2, .reverse = true}});
+  for (const char* key : {"seat", "box"}) {
+    const Running part = running.extract("scan").mapped();
+    EXPECT_EQ(part.call.scan.from, successor_of(key));
+    EXPECT_FALSE(sequencer.note_result(part.origin, {.rows = {{"window"}}}));
+    EXPECT_FALSE(running.contains("scan"));
+    time += 1s;
+    end(key);
+    ASSERT_TRUE(running.contains("scan"));
+  }
+  EXPECT_EQ(running.at("scan").call.scan.from, "aisle");
+  EXPECT_EQ(running.at("scan").timeout, 8s);
+  EXPECT_TRUE(sequencer.note_result(running.at("scan").origin, {}));
+}
+
+TEST_F(SequencerTest, ABoundThatIsTooLongIsNotCutOff) {
+  send(1, {kPut, "seat", "write"});
+  const std::string bound(kMaxKeyBytes + 2, 'z');
+  send(2, {.kind = kScan, .value = "scan", .scan = {.to = bound, .limit = 1}});
+  end("write");
+  EXPECT_EQ(running.at("scan").call.scan.to, bound);
+}
+
+TEST_F(SequencerTest, AScanThatBeginsAtAWrittenKeyWaitsForIt) {
+  for (const char* key : {"", "seat"}) send(1, {kPut, key, std::string("write ") + key});
+  send(2, {.kind = kScan, .value = "up", .scan = {.limit = 1}});
+  send(2, {.kind = kScan,
+           .value = "down",
+           .scan = {.to = successor_of("seat"), .limit = 1, .reverse = true}});
+  EXPECT_THAT(names(), ElementsAre("write ", "write seat"));
+}
+
+TEST_F(SequencerTest, WritesThatCameFarApartStartInTurn) {
+  send(1, {kPut, "seat", "a"});
+  send(2, {kPut, "seat", "b"});
+  time += 100ms;
+  send(3, {kPut, "seat", "c"});
+  end("a");
+  EXPECT_THAT(names(), ElementsAre("b"));
+}
+
+TEST_F(SequencerTest, WritesThatHaveWaitedBrieflyRunTogether) {
+  send(5, {kPut, "seat", "first"});
+  send(1, {kPut, "seat", "a"});
+  send(2, {kPut, "seat", "b"});
+  end("first");
   time += 1s;
   send(3, {kGet, "seat", "c"});
   send(4, {kGet, "aisle", "d"});
@@ -233,9 +609,12 @@ TEST_F(SequencerTest, OneAcknowledgementServesManyWritesBesideAReader) {
   send(3, {kGet, "aisle", "unrelated"});
   replies_arrive = true;
   pass(1ms);
+  EXPECT_THAT(names(), ElementsAre("first", "unrelated"));
+  end("first");
   replies_arrive = false;
   send(1, {kPut, "seat", "second"});
-  EXPECT_THAT(names(), ElementsAre("first", "second", "unrelated"));
+  EXPECT_THAT(names(), ElementsAre("second", "unrelated"));
+  end("second");
   pass(80ms);
   EXPECT_TRUE(running.contains("reader"));
 }

@@ -19,8 +19,6 @@ namespace {
 
 // More than a handshake or a record of replies, which is all that waits in a session.
 constexpr size_t kMostUnsentBytes = 4 * net::TlsSession::kRecordBytes;
-// The kernel counts a connection's age in ticks of at most this.
-constexpr Duration kKernelTick = 10ms;
 constexpr char kStartOfRecord = SSL3_RT_APPLICATION_DATA;
 
 tcp_info info_of(int socket) {
@@ -70,6 +68,25 @@ Arrival arrival_of(const net::Descriptor& socket) {
   return {.age = queued + kKernelTick + round_trip + repeated, .round_trip = round_trip};
 }
 
+Instant Arrival::connected_at(Instant now, Instant none_waited_at) const {
+  // The kernel's ticks would date a near script's connection before the end of its last one. But
+  // the listener hears nothing during a handshake, which lasts as long as its last packet is lost.
+  const bool is_prompt = age < kTimeForDeparted && round_trip < 2 * kKernelTick;
+  return is_prompt ? std::max(now - age, none_waited_at) : now - age;
+}
+
+Delivery delivery_of(int socket, absl::FunctionRef<tcp_info(int)> ask) {
+  const tcp_info info = ask(socket);
+  Delivery delivery{.has_unacknowledged = info.tcpi_unacked != 0 || info.tcpi_probes != 0,
+                    .since_input = 1ms * info.tcpi_last_data_recv};
+  if (has_unsent(socket)) delivery.silent_while_full = 1ms * info.tcpi_last_ack_recv + kKernelTick;
+  // A reset clears the counts. Linux reads the state before it locks the socket to read those, so
+  // only a later answer shows that there was none.
+  if (!delivery.has_unacknowledged)
+    delivery.has_unacknowledged = ask(socket).tcpi_state == TCP_CLOSE;
+  return delivery;
+}
+
 Stream::Stream(net::Descriptor socket, SSL_CTX& tls, net::HandshakeWorker& worker, std::string host,
                uint64_t tag)
     : socket_(std::move(socket)),
@@ -78,7 +95,8 @@ Stream::Stream(net::Descriptor socket, SSL_CTX& tls, net::HandshakeWorker& worke
       host_(std::move(host)),
       tag_(tag) {}
 
-void Stream::note_event(uint32_t epoll_events) {
+void Stream::note_event(uint32_t epoll_events, Instant came_after) {
+  unread_came_after_ = std::min(unread_came_after_, came_after);
   hung_up_ |= (epoll_events & (EPOLLRDHUP | EPOLLHUP)) != 0;
   broken_ |= (epoll_events & EPOLLERR) != 0;
   // A client that left before its hello was answered has no use for a handshake.
@@ -100,6 +118,9 @@ std::string_view Stream::receive(std::span<char> buffer) {
   broken_ = bytes < 0 && errno != EAGAIN;
   // A short read has emptied the socket, which saves asking again to be told so.
   may_read_ = bytes > 0 && (hung_up_ || static_cast<size_t>(bytes) == buffer.size());
+  if (bytes > 0) input_came_after_ = unread_came_after_;
+  if (bytes > 0 && static_cast<size_t>(bytes) < buffer.size()) segments_.note_read();
+  if (!may_read_) unread_came_after_ = kNever;
   return {buffer.data(), static_cast<size_t>(std::max<ssize_t>(bytes, 0))};
 }
 
@@ -214,15 +235,7 @@ std::function<bool()> Stream::close_detector() const {
 }
 
 std::function<Delivery()> Stream::acknowledgement_detector() const {
-  return [socket = socket_.get()] {
-    const tcp_info info = info_of(socket);
-    // A reset clears the counts.
-    Delivery delivery{.has_unacknowledged = info.tcpi_unacked != 0 || info.tcpi_probes != 0 ||
-                                            info.tcpi_state == TCP_CLOSE};
-    if (has_unsent(socket))
-      delivery.silent_while_full = 1ms * info.tcpi_last_ack_recv + kKernelTick;
-    return delivery;
-  };
+  return [socket = socket_.get()] { return delivery_of(socket, info_of); };
 }
 
 std::string Stream::holder() const {

@@ -2,6 +2,8 @@
 // bounded piece from the socket. The first reads pass the handshake to a worker, a step at a time.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+#include <netinet/tcp.h>
 #include <openssl/ssl.h>
 
 #include <functional>
@@ -13,6 +15,7 @@
 #include <variant>
 
 #include "gateway/presence.h"
+#include "gateway/segment_count.h"
 #include "gateway/settings.h"
 #include "net/credentials.h"
 #include "net/handshake_worker.h"
@@ -32,8 +35,15 @@ struct Arrival {
   // At least the time since the client found itself connected.
   Duration age{};
   Duration round_trip{};
+
+  // The earliest that the client can have found itself connected. The listener had no connection
+  // waiting at `none_waited_at`.
+  Instant connected_at(Instant now, Instant none_waited_at) const;
 };
 Arrival arrival_of(const net::Descriptor& socket);
+
+// `ask` gets the socket's TCP_INFO.
+Delivery delivery_of(int socket, absl::FunctionRef<tcp_info(int)> ask);
 
 class Stream {
  public:
@@ -43,8 +53,8 @@ class Stream {
   Stream(net::Descriptor socket, SSL_CTX& tls, net::HandshakeWorker& worker, std::string host,
          uint64_t tag);
 
-  // The poller has reported the socket.
-  void note_event(uint32_t epoll_events);
+  // The poller has reported the socket, and had nothing new to report at `came_after`.
+  void note_event(uint32_t epoll_events, Instant came_after);
   // Reads once, at most `most_bytes`, and returns the data that this completes. The buffer must
   // hold twice that, and a record of TLS.
   std::string_view read(std::span<char> buffer, size_t most_bytes);
@@ -70,6 +80,10 @@ class Stream {
   std::function<Delivery()> acknowledgement_detector() const;
 
   bool may_read() const { return step_ ? step_->is_done() : may_read_; }
+  // Nothing of the last read reached the kernel before this.
+  Instant input_came_after() const { return input_came_after_; }
+  // It asks the kernel, which can tell only if the last read was a single segment.
+  std::optional<Duration> age_of_input() { return segments_.age_of_last_read(socket_.get()); }
   bool has_hung_up() const { return hung_up_; }
   bool has_input_ended() const { return input_ended_; }
   bool has_output_ended() const { return output_ended_; }
@@ -96,6 +110,9 @@ class Stream {
   uint64_t tag_ = 0;
   // The bytes that are in the session's output. They count as taken once that has all been sent.
   size_t encrypted_bytes_ = 0;
+  Instant input_came_after_ = kNever;
+  Instant unread_came_after_ = kNever;
+  SegmentCount segments_;
   bool has_sent_ = false;
   bool has_probed_ = false;
   bool is_one_byte_ahead_ = false;

@@ -26,9 +26,9 @@ class DateSet {
   bool contains(uint64_t date_ms) const { return first_absent_from(date_ms) != date_ms; }
   // The earliest date, at or after this one, that is not in the set.
   uint64_t first_absent_from(uint64_t date_ms) const;
-  bool has_any_after(uint64_t date_ms) const {
-    return !intervals_.empty() && intervals_.back().last_ms > date_ms;
-  }
+  // Zero if the set is empty.
+  uint64_t last_ms() const { return intervals_.empty() ? 0 : intervals_.back().last_ms; }
+  bool has_any_after(uint64_t date_ms) const { return last_ms() > date_ms; }
   // The dates up to and including this one.
   DateSet through(uint64_t date_ms) const;
 

@@ -43,6 +43,7 @@ class Evaluation {
     // What the steps have made of it.
     std::optional<std::string_view> value;
     uint64_t expiry_ms = tree::kNoExpiry;
+    tree::Origin origin = tree::Origin::kUnknown;
     bool is_new_hold = false;
     pb::Pin::Change change = pb::Pin::NONE;
   };

@@ -33,14 +33,18 @@ Group::Group(GroupId id, tree::NodeSource& nodes, std::string_view bytes)
   pb::SavedGroup saved;
   RT_CHECK(saved.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
   level_ = FeatureLevel{saved.feature_level()};
+  if (level_ >= kExactRestoreBars) time_.keep_restore_bars_apart();
   config_ = saved.config();
   time_.restore(saved);
   hold_shift_.restore(saved);
+  given_ends_.restore(saved);
   stream_.restore(saved);
   counters_ = {saved.next_node(), saved.next_version()};
   rows_ = saved.rows();
   owned_branches_.restore(saved);
+  move_clock_ = MoveClock(saved);
   retry_records_.restore(saved);
+  outcomes_.restore(saved);
   intents_.import_from(saved.intents());
   marks_.restore(saved);
   directory_ = saved.directory();
@@ -57,13 +61,16 @@ std::string Group::save() const {
   *saved.mutable_config() = config_;
   time_.save(saved);
   hold_shift_.save(saved);
+  given_ends_.save(saved);
   stream_.save(saved);
   saved.set_next_node(counters_.next_node);
   saved.set_next_version(counters_.next_version);
   saved.set_rows(rows_);
   saved.set_closed(is_closed_);
   owned_branches_.save(saved);
+  move_clock_.save(saved);
   retry_records_.save(saved);
+  outcomes_.save(saved);
   marks_.save(saved);
   if (!intents_.empty()) intents_.export_to(*saved.mutable_intents(), KeyRange{});
   *saved.mutable_directory() = directory_;
@@ -105,6 +112,7 @@ bool Group::transact(uint64_t time_ms, std::optional<pb::Write::Kind> kind, tree
                   has_begun() ? config_.node_bytes() : tree::kDefaultNodeLimitBytes, level_);
   if (!stops_loads_) edit.never_stop_loads();
   if (intents_.has_pins()) edit.keep_rows(intents_);
+  edit.observe_expiries_with(given_ends_);
   changed_rows_.clear();
   if (lists_changed_rows_) edit.list_changes_in(&changed_rows_);
   const bool is_streamed = !kind || stream_.has_subscriptions();
@@ -117,6 +125,7 @@ bool Group::transact(uint64_t time_ms, std::optional<pb::Write::Kind> kind, tree
     return false;
   }
   if (is_streamed) stream_.commit();
+  thinned_bytes_ += edit.thinned_bytes();
   changes = edit.finish();
   counters_ = changes.counters;
   return true;
@@ -135,16 +144,34 @@ std::optional<Effect> Group::apply(const pb::Command& command) {
   const auto kind =
       command.has_write() ? std::optional(command.write().write().kind()) : std::nullopt;
   if (!transact(command.time_ms(), kind, effect.changes, body)) return std::nullopt;
-  if (const int64_t by_ms = hold_shift_.total_ms() - shifted_before_ms) intents_.shift_holds(by_ms);
+  if (const int64_t by_ms = hold_shift_.total_ms() - shifted_before_ms) {
+    intents_.shift_holds([this](pb::Pin& pin) { hold_shift_.shift(pin); });
+    given_ends_.begin_relabelling(by_ms);
+  }
+  move_clock_.note_committed(command.committed_move_clock());
   if (!command.has_write()) earliest_expiry_ms_ = owned_branches_.earliest_expiry();
   return effect;
 }
 
 bool Group::apply(const LoggedWrite& logged, uint64_t time_ms, Effect& effect) {
   effect.apply_result.clear();
-  return transact(time_ms, logged.kind, effect.changes, [&](tree::Edit& edit) {
-    return applier_.apply(logged, edit, effect.apply_result);
-  });
+  return transact(time_ms, logged.kind, effect.changes,
+                  [&](tree::Edit& edit) { return write(logged, edit, effect.apply_result); });
+}
+
+bool Group::write(const LoggedWrite& logged, tree::Edit& edit, ApplyResult& apply_result) {
+  if (!applier_.apply(logged, edit, apply_result)) return false;
+  if (level_ >= kWriteOutcomes) outcomes_.add(apply_result.outcome, time_.now_ms());
+  return true;
+}
+
+std::optional<Effect> Group::redo(const pb::Command& command, const Redo& redo) {
+  Effect effect;
+  const auto body = [&](tree::Edit& edit) {
+    return applier_.redo(LoggedWrite::of(command.write()), redo, edit, effect.apply_result);
+  };
+  if (!transact(command.time_ms(), redo.kind, effect.changes, body)) return std::nullopt;
+  return effect;
 }
 
 bool Group::has_holds() const {
@@ -167,7 +194,7 @@ bool Group::may_be_filled_by_records_ahead() const {
 bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply_result) {
   switch (command.body_case()) {
     case pb::Command::kWrite:
-      return applier_.apply(LoggedWrite::of(command.write()), edit, apply_result);
+      return write(LoggedWrite::of(command.write()), edit, apply_result);
     case pb::Command::kBegin:
       return begin(command.begin(), edit);
     case pb::Command::kSeal:
@@ -214,7 +241,7 @@ bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply
     case pb::Command::kLeap:
       return leap(command.leap());
     case pb::Command::kShiftHolds:
-      return hold_shift_.take_step(edit, owned_branches_);
+      return hold_shift_.take_step(edit, owned_branches_, given_ends_);
     case pb::Command::kSubscribe:
       stream_.subscribe(command.subscribe());
       return true;
@@ -259,6 +286,7 @@ bool Group::raise_level(FeatureLevel level) {
     }
     time_.begin_noting_dates(records);
   }
+  if (level >= kExactRestoreBars) time_.keep_restore_bars_apart();
   if (level >= kMarkHistory) marks_.begin_noting_cuts();
   level_ = std::max(level_, level);
   return true;
@@ -273,7 +301,7 @@ bool Group::keep_time(const pb::Command::KeepTime& command, tree::Edit& edit) {
   } else if (command.relabel_ms() < 0) {
     if (!time_.can_go_back_to(to_ms)) return true;
     if (!set_time_back(to_ms, edit)) return false;
-    hold_shift_.begin_back(from_ms, to_ms);
+    hold_shift_.begin_back(from_ms, to_ms, level_);
   }
   time_.set_timekeeping(command.timekeeping());
   return true;
@@ -323,7 +351,12 @@ bool Group::seal(const pb::Command::Seal& seal, tree::Edit& edit) {
   const std::optional<bool> fit = retry_records_.fit_in_slice(edit, range, seal.max_pages());
   if (!fit.has_value()) return false;
   if (!*fit || !intents_.fit_in_slice(range)) return true;
-  return owned_branches_.seal(edit, seal);
+  const GroupId target{seal.target()};
+  if (owned_branches_.partner(target).sealed) return true;
+  if (!owned_branches_.seal(edit, seal)) return false;
+  if (level_ >= kMoveClocks && owned_branches_.partner(target).sealed)
+    move_clock_.note_seal(target);
+  return true;
 }
 
 bool Group::adopt(const pb::Command::Adopt& adoption, tree::Edit& edit) {
@@ -362,6 +395,7 @@ bool Group::adopt(const pb::Command::Adopt& adoption, tree::Edit& edit) {
       owned_branches_.add(edit, {.branch = branch, .epoch = slice.epoch(), .lent = slice.lent()});
   if (owned == nullptr) return false;
 
+  if (level_ >= kMoveClocks) move_clock_.note_adoption(slice);
   stream_.note_arrival(range);
   marks_.pass(slice.last_mark(), may_be_marked());
   retry_records_.commit_import(records, std::move(*request_id_table));
@@ -372,6 +406,7 @@ bool Group::adopt(const pb::Command::Adopt& adoption, tree::Edit& edit) {
   time_.import_from(slice);
   fences_.import_from(slice);
   if (group::has_holds(slice)) hold_shift_.import_from(slice, time_.now_ms());
+  given_ends_.import_from(slice);
   rows_ += row_change;
   *outcome.mutable_route() = routing::make_route(owned->branch.range, {id_, owned->epoch});
   outcome.set_adoption_id(adoption.adoption_id());
@@ -385,9 +420,13 @@ bool Group::end_move(const pb::Command::EndMove& end, tree::Edit& edit) {
   const GroupId target{end.target()};
   const Partner& partner = owned_branches_.partner(target);
   if (!partner.sealed || partner.last_sent != end.outcome().number()) return true;
-  if (!end.outcome().has_route()) return owned_branches_.unseal(edit, target);
-
   const KeyRange range = *partner.sealed;
+  if (!end.outcome().has_route()) {
+    if (!owned_branches_.unseal(edit, target)) return false;
+    if (level_ >= kMoveClocks) move_clock_.note_refusal(target, range);
+    return true;
+  }
+
   if (!edit.drop(owned_branches_.find(Position{range.low})->branch)) return false;
   if (!retry_records_.forget(edit, {&range, 1})) return false;
   RT_REACHED("home: a move was finished");
@@ -395,6 +434,7 @@ bool Group::end_move(const pb::Command::EndMove& end, tree::Edit& edit) {
   fences_.forget(range);
   stream_.note_moved_away(range, target, name_for_readers(end.outcome()));
   owned_branches_.forget_sealed(target);
+  move_clock_.forget_seal(target);
   rows_ -= end.rows();
   return true;
 }
@@ -529,6 +569,7 @@ bool Group::settle(const pb::Settlement& settlement, tree::Edit& edit) {
   owned_branches_ = std::move(owned_branches);
   rows_ -= *dropped;
   untouched_slices_.clear();
+  move_clock_.reset();
   return true;
 }
 

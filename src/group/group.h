@@ -19,10 +19,12 @@
 #include "base/era.h"
 #include "base/features.h"
 #include "group/change_stream.h"
+#include "group/given_ends.h"
 #include "group/group_time.h"
 #include "group/hold_shift.h"
 #include "group/logged_write.h"
 #include "group/marks.h"
+#include "group/move_clock.h"
 #include "group/owned_branches.h"
 #include "group/retry_records.h"
 #include "group/untouched_slices.h"
@@ -69,6 +71,8 @@ class Group {
   // Where a load stops depends on the shape of the tree. So one that is replayed on another tree
   // must not stop, or it could leave out rows that its caller was told had been stored.
   void never_stop_loads() { stops_loads_ = false; }
+  // For a salvage: applies `redo` in place of the command's write, which is known to have run.
+  std::optional<Effect> redo(const pb::Command& command, const Redo& redo);
   // Whether the write would be answered from its request ID alone, as far as is known without
   // waiting for a node.
   bool would_answer_unrun(const LoggedWrite& write) const {
@@ -90,6 +94,7 @@ class Group {
   // The group holds no keys, and will never take any again (balance/retirement.h).
   bool is_closed() const { return is_closed_; }
   const OwnedBranches& owned_branches() const { return owned_branches_; }
+  const MoveClock& move_clock() const { return move_clock_; }
   const Intents& intents() const { return intents_; }
   const Marks& marks() const { return marks_; }
   const Sessions& sessions() const { return retry_records_.sessions(); }
@@ -103,6 +108,7 @@ class Group {
   // Whether any branch has a row with a time to live, though it be sealed.
   bool has_holds() const;
   const HoldShift& hold_shift() const { return hold_shift_; }
+  const GivenEnds& given_ends() const { return given_ends_; }
   // For how long after its date a request ID is honoured. This is never longer than in any group
   // that a key came from, since that group may have purged older records.
   uint64_t retention_ms() const { return config_.retention_ms(); }
@@ -115,6 +121,8 @@ class Group {
   uint64_t earliest_expiry_ms() const { return earliest_expiry_ms_; }
 
   uint64_t rows() const { return rows_; }
+  // As in tree::Edit, for all that this object has applied.
+  uint64_t thinned_bytes() const { return thinned_bytes_; }
   uint64_t pages() const { return owned_branches_.total().pages; }
   uint64_t node_count() const {
     return owned_branches_.total().nodes + request_id_table().total().nodes;
@@ -148,6 +156,7 @@ class Group {
   // One method for each kind of command. Each returns false if a node is missing, and changes the
   // group only once that can no longer happen. A command that is refused or ignored returns true.
   bool run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply_result);
+  bool write(const LoggedWrite& logged, tree::Edit& edit, ApplyResult& apply_result);
   bool begin(const pb::Config& config, tree::Edit& edit);
   bool raise_level(FeatureLevel level);
   bool keep_time(const pb::Command::KeepTime& command, tree::Edit& edit);
@@ -175,10 +184,13 @@ class Group {
   tree::Counters counters_;
   uint64_t rows_ = 0;
   OwnedBranches owned_branches_;
+  MoveClock move_clock_;
   // Derived from the owned branches, and cached so that the home need not search them in every
   // turn.
   uint64_t earliest_expiry_ms_ = tree::kNoExpiry;
+  GivenEnds given_ends_{nodes_, owned_branches_, time_, level_};
   RetryRecords retry_records_{config_, level_};
+  WriteOutcomes outcomes_;
   Intents intents_;
   Marks marks_;
   pb::Directory directory_;
@@ -193,6 +205,7 @@ class Group {
                          .level = level_,
                          .time = time_,
                          .hold_shift = hold_shift_,
+                         .given_ends = given_ends_,
                          .rows = rows_,
                          .owned_branches = owned_branches_,
                          .earliest_expiry_ms = earliest_expiry_ms_,
@@ -205,6 +218,7 @@ class Group {
                          .untouched_slices = untouched_slices_}};
   bool lists_changed_rows_ = false;
   bool stops_loads_ = true;
+  uint64_t thinned_bytes_ = 0;
   std::string changed_rows_;
 };
 

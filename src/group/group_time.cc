@@ -12,6 +12,9 @@ namespace {
 
 // For a group whose configuration is from before there was such a setting.
 constexpr size_t kDefaultMaxIntervals = 32;
+// A restore sets two bars, which last for at most twenty minutes. The command refuses a restore
+// before they could be so many (backup/restore_jobs.h).
+constexpr size_t kMostRestoreBars = 4500;
 
 }  // namespace
 
@@ -40,6 +43,7 @@ void GroupTime::restore(const pb::SavedGroup& saved) {
     bars_.push_back({{entry.low(), entry.high()},
                      DateSet(entry.dates(), max_intervals()),
                      entry.dates().bar_kind()});
+    last_barred_ms_ = std::max(last_barred_ms_, bars_.back().dates.last_ms());
   }
 }
 
@@ -68,7 +72,8 @@ bool GroupTime::is_too_old(std::string_view key, uint64_t date_ms) const {
   const auto forbids = [&](const Bar& bar) {
     return bar.dates.contains(date_ms) && bar.keys.contains(key);
   };
-  return date_ms <= horizon_ms() || std::ranges::any_of(bars_, forbids);
+  return date_ms <= horizon_ms() ||
+         (date_ms <= last_barred_ms_ && std::ranges::any_of(bars_, forbids));
 }
 
 bool GroupTime::is_too_new(std::string_view key, uint64_t date_ms) const {
@@ -201,11 +206,13 @@ size_t GroupTime::max_intervals() const {
 }
 
 // There are at most as many bars as a DateSet has intervals. Beyond that, two neighbouring bars are
-// merged, which bars more than is needed but never less.
+// merged, which bars more than is needed but never less. From the level kExactRestoreBars, those
+// of restores are counted apart.
 void GroupTime::bar(KeyRange keys, DateSet dates, BarKind kind) {
   drop_old_bars();
   if (!dates.has_any_after(horizon_ms()) || planted(Bug::kBarNoDates)) return;
   RT_REACHED("time: dates ahead of the horizon were barred");
+  last_barred_ms_ = std::max(last_barred_ms_, dates.last_ms());
   for (Bar& same : bars_) {
     if (kind != pb::DateSet::FORGOTTEN && same.kind == kind && same.keys == keys) {
       return same.dates.add(dates, max_intervals());
@@ -214,16 +221,22 @@ void GroupTime::bar(KeyRange keys, DateSet dates, BarKind kind) {
   const auto low_of = [](const Bar& bar) -> const std::string& { return bar.keys.low; };
   const auto place = std::ranges::upper_bound(bars_, keys.low, {}, low_of);
   const auto added = bars_.insert(place, {std::move(keys), std::move(dates), kind});
-  if (bars_.size() <= max_intervals()) return;
+  const auto is_apart = [&](const Bar& bar) {
+    return keeps_restore_bars_apart_ && bar.kind != pb::DateSet::FORGOTTEN;
+  };
+  const auto is_alike = [&](const Bar& bar) { return is_apart(bar) == is_apart(*added); };
+  const size_t count = std::ranges::count_if(bars_, is_alike);
+  if (count <= (is_apart(*added) ? kMostRestoreBars : max_intervals())) return;
   RT_REACHED("time: two bars became one");
-  const auto left = added == bars_.begin() ? added : added - 1;
-  const Bar& right = left[1];
-  if (lower_high(left->keys.high, right.keys.high) == left->keys.high) {
-    left->keys.high = right.keys.high;
+  const auto before = std::find_if(std::reverse_iterator(added), bars_.rend(), is_alike);
+  const auto left = before == bars_.rend() ? added : before.base() - 1;
+  const auto right = std::find_if(left + 1, bars_.end(), is_alike);
+  if (lower_high(left->keys.high, right->keys.high) == left->keys.high) {
+    left->keys.high = right->keys.high;
   }
-  left->dates.add(right.dates, max_intervals());
-  left->kind = std::max(left->kind, right.kind);
-  bars_.erase(left + 1);
+  left->dates.add(right->dates, max_intervals());
+  left->kind = std::max(left->kind, right->kind);
+  bars_.erase(right);
 }
 
 }  // namespace roamtree::group

@@ -40,7 +40,7 @@
 //    declines slices, so a wrong time does not spread.
 //
 // A round trip leaves a clock in doubt by its length. In 3 and 6 holds gain that doubt, unless
-// synchronised wall clocks settle it. Distant holds gain it with their ends unchanged
+// synchronised wall clocks settle it. They gain a small one with their ends unchanged
 // (hold_shift.h).
 //
 // 7. The upgrade from release 0.4.0 (home/older_homes.h). All this holds below the feature level
@@ -167,11 +167,14 @@ class GroupTime {
   bool is_barred(const KeyRanges& keys, uint64_t date_ms, BarKind least) const;
   // The same for all keys.
   bool may_bar(uint64_t date_ms, BarKind least) const {
+    if (date_ms > last_barred_ms_) return false;
     return std::ranges::any_of(
         bars_, [&](const Bar& bar) { return bar.kind >= least && bar.dates.contains(date_ms); });
   }
   // Drops the bars that the horizon has passed.
   void drop_old_bars();
+  // Call this from the feature level kExactRestoreBars.
+  void keep_restore_bars_apart() { keeps_restore_bars_apart_ = true; }
 
   // The ranges of keys for which this date is barred, each with the next date that is not.
   std::vector<std::pair<KeyRange, uint64_t>> bars_on(uint64_t date_ms) const;
@@ -208,6 +211,9 @@ class GroupTime {
   // Sorted by the low ends of their keys, which may overlap. Empty unless some clocks have been
   // wrong, or a recent backup has been restored.
   std::vector<Bar> bars_;
+  // No bar has a later date, so most writes need not search them.
+  uint64_t last_barred_ms_ = 0;
+  bool keeps_restore_bars_apart_ = false;
 };
 
 }  // namespace roamtree::group

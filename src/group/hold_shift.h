@@ -12,25 +12,29 @@
 // time that its rows fit.
 //
 // A loaded row is given its end as a wall-clock time, which may have been right though the group's
-// time was not. So until such rows have ended, holds go back no further than they have been moved
-// ahead since the load.
+// time was not. So it goes back no further than it has been moved ahead since its load. A row
+// whose origin (tree/encoding.h) is a time to live goes back the whole way. For the others, the
+// group notes the loaded ends (loaded_ends.h). While it has rows that were loaded below the level
+// kLoadedEnds, that limit is for all of those others.
 //
-// A move leaves the ends of its holds in doubt by a few milliseconds. Ends over a second away are
-// not changed for that, so that dumps and backups agree. The group *owes* them that time instead,
-// and stamps that much less while they fall due.
+// A move leaves the ends of its holds in doubt by a few milliseconds. Ends that the target's time
+// has not reached are not changed for that, so that dumps and backups agree, and so do holds that
+// were made together. The group *owes* them that time instead, and stamps that much less while they
+// fall due.
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
+#include <utility>
 
+#include "group/given_ends.h"
+#include "group/loaded_ends.h"
 #include "group/owned_branches.h"
 #include "proto/group.pb.h"
 #include "tree/edit.h"
 
 namespace roamtree::group {
-
-// An expiry time, moved by so much.
-uint64_t shifted(uint64_t expiry, int64_t by_ms);
 
 class HoldShift {
  public:
@@ -45,9 +49,13 @@ class HoldShift {
   int64_t total_ms() const { return finished_ms_ + by_ms_; }
   // The group's time is relabelled from the one to the other.
   void begin_ahead(uint64_t from_ms, uint64_t to_ms);
-  void begin_back(uint64_t from_ms, uint64_t to_ms);
-  // Holds have been loaded, of which the last ends at this time.
-  void note_load(uint64_t until_ms);
+  void begin_back(uint64_t from_ms, uint64_t to_ms, FeatureLevel level);
+  // Moves the end of the hold that the pin would write, as the shift that has just begun requires.
+  void shift(pb::Pin& pin) const;
+  // Those of the packed rows that are below the key `end` have been loaded.
+  void note_load(std::string_view rows, std::string_view end, uint64_t now_ms);
+  // The same below the level kLoadedEnds, for holds of which the last ends at this time.
+  void note_old_load(uint64_t until_ms);
   // A slice says how far a reset may move its holds back. The group that adopts those holds then
   // moves none further than that.
   void export_to(pb::Slice& slice) const;
@@ -56,7 +64,7 @@ class HoldShift {
   uint64_t owed_ms(uint64_t now_ms) const;
   uint64_t due_ms(uint64_t time_ms) const;
   // Returns false, having changed nothing, if a node is missing.
-  [[nodiscard]] bool take_step(tree::Edit& edit, OwnedBranches& branches);
+  [[nodiscard]] bool take_step(tree::Edit& edit, OwnedBranches& branches, GivenEnds& given_ends);
 
   // The rest is for the entries of release 0.4.0, in which wall clocks could take the time ahead
   // unnoticed in any *gap* between two stamps. A reset mends the gaps before it undoes a leap.
@@ -67,11 +75,21 @@ class HoldShift {
   void begin_old_reset(uint64_t from_ms, uint64_t to_ms);
 
  private:
+  // What the shift that is under way adds to an end, and the origin that it leaves.
+  std::pair<int64_t, tree::Origin> shift_of(uint64_t end_ms, tree::Origin origin) const;
+  // What it adds to an end that may have been loaded, and has then moved ahead at least so far.
+  int64_t shift_of_loaded(std::optional<int64_t> distance_ms) const;
+  void finish();
+
   // The holds from `from_key_` on are still to be moved by this. Zero if there is no shift.
   int64_t by_ms_ = 0;
+  // Holds that may be of an old load go back by this much less.
+  uint64_t withheld_ms_ = 0;
   std::string from_key_;
   int64_t finished_ms_ = 0;
-  // How far holds have been moved ahead since the last load, and when all loaded ones have ended.
+  // The ends of loaded holds, as they were before any shift that is under way.
+  LoadedEnds loaded_;
+  // How far holds have been moved ahead since the last old load, and when all of its have ended.
   uint64_t ahead_ms_ = 0;
   uint64_t loaded_until_ms_ = 0;
   // The sum of those that came after the latest gap, and of the gaps since the first.
@@ -82,10 +100,8 @@ class HoldShift {
   pb::Doubt doubt_;
 };
 
-// Moves the end of the hold that a pin would write, if any (intents.h).
-void shift_hold(pb::Pin& pin, int64_t by_ms);
-// Moves the ends of the holds in a slice, and what its retry records say of them. Rows that end
-// after `owed_after_ms` are owed that time instead.
+// Moves the ends of the holds in a slice, and what its notes and retry records say of them. Rows
+// that end after `owed_after_ms` are owed that time instead.
 void shift_holds(pb::Slice& slice, int64_t by_ms, uint64_t owed_after_ms = UINT64_MAX);
 
 }  // namespace roamtree::group

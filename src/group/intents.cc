@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/bound.h"
-#include "group/hold_shift.h"
 #include "tree/rows.h"
 #include "walk/steps.h"
 
@@ -149,8 +148,8 @@ void Intents::remove_pin(std::string_view key, uint64_t intent) {
   remove(shared_, {key, intent});
 }
 
-void Intents::shift_holds(int64_t by_ms) {
-  for (auto& [name, entry] : exclusive_) shift_hold(*entry.message, by_ms);
+void Intents::shift_holds(absl::FunctionRef<void(pb::Pin&)> shift) {
+  for (auto& [name, entry] : exclusive_) shift(*entry.message);
 }
 
 const pb::CommitRecord* Intents::find_commit(std::string_view deciding_key,

@@ -74,7 +74,7 @@ class Intents final : public tree::KeptRows {
   void replace_pin(uint64_t intent, pb::Pin pin);
   void remove_pin(std::string_view key, uint64_t intent);
   // Moves the ends of the holds that the pins would write (hold_shift.h).
-  void shift_holds(int64_t by_ms);
+  void shift_holds(absl::FunctionRef<void(pb::Pin&)> shift);
 
   // Commit records.
 

@@ -1,6 +1,7 @@
 #include "group/perform.h"
 
 #include "base/probes.h"
+#include "group/end_spans.h"
 #include "group/load.h"
 #include "tree/rows.h"
 
@@ -61,7 +62,7 @@ bool perform(const LoggedWrite& write, uint64_t now_ms, FeatureLevel level, tree
 
   if (!result.done() && !has_expired) return true;
   if (result.done() && write.kind != pb::Write::DELETE) {
-    change.adds = {write.key, write.value, expiry_of(write, now_ms)};
+    change.adds = {write.key, write.value, expiry_of(write, now_ms), origin_of_new_hold(level)};
     edit.note({ChangeKind::kPut, *change.adds}, &target.leaf);
   } else {
     edit.note({has_expired ? ChangeKind::kExpire : ChangeKind::kDelete, {.key = write.key}},

@@ -194,6 +194,25 @@ TEST_F(FencedJob, ItsDiscardedDatesFollowARetryRecordOutsideItsKeys) {
   EXPECT_EQ(target.write("d", sale).status, pb::Reply::ID_TOO_OLD);
 }
 
+TEST_F(FencedJob, ManyBarNoKeyBetweenTheirRangesAlsoAfterAMove) {
+  const auto key_of = [](int number) { return "k" + std::to_string(10'000 + number); };
+  put(source, "k", 0);
+  source.clock_ms = now_ms += 5000;
+  dates.add_intervals()->set_last_ms(kStartMs);
+  dates.set_bar_kind(pb::DateSet::DISCARDED);
+  for (int number = 0; number < 4000; number += 2) {
+    dates.mutable_restore()->set_job(1);
+    dates.mutable_restore()->set_low(key_of(number));
+    dates.mutable_restore()->set_high(key_of(number + 1));
+    ASSERT_EQ(source.write("k", write_of(pb::Write::BAR_DATES, 10, serialize(dates))).status,
+              pb::Reply::DONE);
+  }
+  source.move({"c", "x"}, target);
+  for (int number = 0; number < 4000; number++) {
+    ASSERT_EQ(target->time().is_too_old(key_of(number), kStartMs), number % 2 == 0) << number;
+  }
+}
+
 TEST_F(FencedJob, BarsItsDatesAtEveryStepOnItsKeysAndAtNoOtherKey) {
   dates.add_intervals()->set_last_ms(kStartMs);
   bar(source, 10);

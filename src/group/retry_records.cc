@@ -128,6 +128,15 @@ RetryRecords::Lookup RetryRecords::read_further_rows(tree::NodeSource& nodes,
   return is_whole ? Lookup::kFound : Lookup::kPartlyDropped;
 }
 
+// The record looks like one that a purge has partly dropped.
+bool RetryRecords::record_without_result(tree::Edit& edit, const LoggedWrite& write,
+                                         uint64_t now_ms) {
+  if (!write.has_caller_id() || write.kind == pb::Write::PREPARE) return true;
+  pb::WriteResult first_of_two;
+  first_of_two.set_further_rows(1);
+  return record(edit, write, first_of_two, now_ms);
+}
+
 bool RetryRecords::is_acknowledged(const LoggedWrite& write) const {
   return !write.has_caller_id() && sessions_.is_acknowledged(write.session_id, write.key);
 }

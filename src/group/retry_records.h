@@ -138,6 +138,10 @@ class RetryRecords {
   // `now_ms` is the group's time. The edit must be committed before the next call.
   [[nodiscard]] bool record(tree::Edit& edit, const LoggedWrite& write,
                             const pb::WriteResult& result, uint64_t now_ms);
+  // For a salvage that knows only that the write has run. A retry under a caller's ID is then
+  // answered as unknown. Nothing is recorded for a session ID, so its date must be barred.
+  [[nodiscard]] bool record_without_result(tree::Edit& edit, const LoggedWrite& write,
+                                           uint64_t now_ms);
 
   // Moves.
 

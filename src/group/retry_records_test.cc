@@ -1,5 +1,6 @@
 #include "group/retry_records.h"
 
+#include "base/known_issue.h"
 #include "group/testing.h"
 
 namespace roamtree::group {
@@ -92,6 +93,19 @@ TEST_F(RetryRecordsTest, ACancellationFitsWhenNoWriteDoes) {
   pb::Write cancellation = caller_write(pb::Write::CANCEL, "", serial);
   cancellation.set_nonce(7);
   EXPECT_EQ(write("seat", cancellation), pb::Reply::DONE);
+}
+
+// Its client's reads of that key wait meanwhile (client/abandoned_writes.h).
+TEST_F(RetryRecordsTest, ACancellationFitsHoweverManyCameBeforeIt) {
+  uint64_t serial = 1;
+  const auto cancel = [&](const std::string& key) {
+    pb::Write cancellation = caller_write(pb::Write::CANCEL, "", serial++);
+    cancellation.set_nonce(7);
+    return write(key, cancellation);
+  };
+  ASSERT_EQ(cancel("seat"), pb::Reply::DONE);
+  while (serial < 10'000) cancel(std::to_string(serial) + std::string(1000, 'k'));
+  EXPECT_KNOWN_ISSUE("U12", cancel("seat") == pb::Reply::DONE);
 }
 
 TEST_F(RetryRecordsTest, ARefusedWriteHasNoEffectButARetryIsStillAnswered) {

@@ -61,7 +61,7 @@ void RowEdits::make_splices() {
     splice.removes = leaf->key_is(splice.index, row.key);
     if (of_row.kind == tree::RowChange::Kind::kPut) {
       splice.adds = {bytes.substr(0, row.key.size()),
-                     bytes.substr(row.key.size(), row.value.size()), row.expiry};
+                     bytes.substr(row.key.size(), row.value.size()), row.expiry, row.origin};
     }
     bytes.remove_prefix(row.key.size() + row.value.size());
   }

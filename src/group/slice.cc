@@ -39,6 +39,7 @@ std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& node
   slice.set_low(range.low);
   slice.set_high(range.high);
   slice.set_epoch(owned.epoch + 1);
+  if (owned.sealed_for) slice.set_stamp(group.move_clock().seal_stamp(*owned.sealed_for));
   slice.set_feature_level(raw(group.level()));
   slice.set_lent(owned.lent);
   slice.set_last_mark(group.marks().last());
@@ -46,6 +47,7 @@ std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& node
   slice.set_shifted_at_ms(group.hold_shift().shifted_at_ms());
   slice.set_total_shift_ms(group.hold_shift().total_ms());
   group.hold_shift().export_to(slice);
+  group.given_ends().export_to(slice);
   slice.set_retention_ms(group.retention_ms());
   group.sessions().export_to(*slice.mutable_sessions(), range);
   group.stream().export_to(slice);

@@ -35,6 +35,7 @@ void StepRun::clear(NodeId leaf_hint) {
   new_pins_.clear();
   new_commit_.reset();
   resolved_pins_.clear();
+  moved_ends_.clear();
 }
 
 Verdict StepRun::decide(const LoggedWrite& write, std::string_view steps, uint64_t now_ms) {
@@ -119,7 +120,10 @@ void StepRun::erase_expired_rows() {
 void StepRun::write_rows() {
   for (const Evaluation::Key& key : evaluation_.keys()) {
     if (key.value && key.change != pb::Pin::NONE) {
-      edits_.add(*key.owned, *key.leaf, {ChangeKind::kPut, {key.key, *key.value, key.expiry_ms}});
+      if (key.has_expired_row) given_ends_.note_expiry(*key.leaf, key.leaf->lower_bound(key.key));
+      const tree::Origin origin = key.is_new_hold ? origin_of_new_hold(level_) : key.origin;
+      edits_.add(*key.owned, *key.leaf,
+                 {ChangeKind::kPut, {key.key, *key.value, key.expiry_ms, origin}});
     } else if (key.has_row && !key.value) {
       const ChangeKind kind = key.has_expired_row ? ChangeKind::kExpire : ChangeKind::kDelete;
       edits_.add(*key.owned, *key.leaf, {kind, {.key = key.key}});
@@ -176,9 +180,9 @@ Verdict StepRun::prepare(const LoggedWrite& write, uint64_t now_ms) {
     }
   }
   const uint64_t holds_from_ms = std::max(now_ms, write.ttl_from_ms);
-  const uint64_t as_of_ms = request.as_of_ms() != 0 ? std::min(request.as_of_ms(), now_ms) : now_ms;
+  as_of_ms_ = request.as_of_ms() != 0 ? std::min(request.as_of_ms(), now_ms) : now_ms;
   const Verdict verdict =
-      evaluation_.run(as_of_ms, holds_from_ms, level_, *part_result_.mutable_results());
+      evaluation_.run(as_of_ms_, holds_from_ms, level_, *part_result_.mutable_results());
   erase_expired_rows();
   if (verdict != Verdict::kPassed) return verdict;
 
@@ -193,6 +197,7 @@ Verdict StepRun::prepare(const LoggedWrite& write, uint64_t now_ms) {
     pin.set_last_mark(marks_.last());
     if (key.change == pb::Pin::PUT) pin.mutable_value()->assign(key.value.value_or(""));
     pin.set_expiry_ms(key.expiry_ms);
+    pin.set_origin(raw(key.origin));
     if (!key.is_new_hold) continue;
     pin.set_holds_from_ms(holds_from_ms);
     part_result_.set_holds_from_ms(holds_from_ms);
@@ -208,15 +213,17 @@ Verdict StepRun::resolve(const LoggedWrite& write) {
   resolved_label_ = planted(Bug::kSplitBatchAtMark) ? marks_.label() : resolution.label();
   uint64_t intent = resolution.intent();
   uint64_t holds_from_ms = resolution.holds_from_ms();
+  int64_t behind_ms = resolution.behind_ms();
   auto further = resolution.further().begin();
   for (walk::StepReader steps(write.value);
        const std::optional<walk::StepView> step = steps.next();) {
     if (further != resolution.further().end() && further->first_step() == steps.index()) {
       intent = further->intent();
+      behind_ms = further->behind_ms();
       holds_from_ms = (further++)->holds_from_ms();
     }
     if (branches_.find_served(step->key) != nullptr) {
-      resolved_pins_.push_back({{step->key, intent}, holds_from_ms});
+      resolved_pins_.push_back({{step->key, intent}, holds_from_ms, behind_ms});
     } else {
       part_result_.add_left_steps(steps.index());
     }
@@ -230,18 +237,23 @@ Verdict StepRun::resolve(const LoggedWrite& write) {
   for (const ResolvedPin& resolved : resolved_pins_) {
     const pb::Pin* pin = intents_.find_pin(resolved.name.first, resolved.name.second);
     if (pin == nullptr || pin->change() == pb::Pin::NONE) continue;
-    is_complete &= commit_pin(*pin, resolved.holds_from_ms, *branches_.find_served(pin->key()));
+    is_complete &= commit_pin(*pin, resolved, *branches_.find_served(pin->key()));
   }
   return is_complete ? Verdict::kPassed : Verdict::kNodeMissing;
 }
 
 // False if a node is missing. Only a salvage can have taken the pinned row away.
-bool StepRun::commit_pin(const pb::Pin& pin, uint64_t holds_from_ms, OwnedBranch& owned) {
+bool StepRun::commit_pin(const pb::Pin& pin, const ResolvedPin& resolved, OwnedBranch& owned) {
   const tree::Node* leaf = tree::descend(nodes_, owned.branch, Position{pin.key()});
   if (leaf == nullptr) return false;
-  tree::Row row{pin.key(), pin.value(), pin.expiry_ms()};
+  tree::Row row{pin.key(), pin.value(), pin.expiry_ms(), origin_of(pin)};
   if (pin.holds_from_ms() != 0) {
-    row.expiry += common_start(pin.holds_from_ms(), holds_from_ms) - pin.holds_from_ms();
+    const uint64_t start_ms = common_start(pin.holds_from_ms(), resolved.holds_from_ms);
+    row.expiry += start_ms - pin.holds_from_ms();
+    const auto moved_ms =
+        static_cast<int64_t>(start_ms - resolved.holds_from_ms - resolved.behind_ms);
+    row.origin = shifted(origin_of_new_hold(level_), moved_ms);
+    if (moved_ms != 0) moved_ends_.push_back({row.expiry, row.expiry, moved_ms, moved_ms});
   }
   if (pin.change() != pb::Pin::PUT) {
     const std::optional<tree::Row> before = leaf->find(pin.key());
@@ -267,6 +279,7 @@ bool StepRun::commit() {
   for (const ResolvedPin& pin : resolved_pins_)
     intents_.remove_pin(pin.name.first, pin.name.second);
   if (new_commit_) intents_.add(std::move(*new_commit_));
+  given_ends_.note_moved(moved_ends_);
   return edits_.commit();
 }
 

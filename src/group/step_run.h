@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "group/evaluation.h"
+#include "group/given_ends.h"
 #include "group/logged_write.h"
 #include "group/marks.h"
 #include "group/row_edits.h"
@@ -20,11 +21,12 @@ namespace roamtree::group {
 
 class StepRun {
  public:
-  StepRun(tree::NodeSource& nodes, OwnedBranches& branches, Intents& intents, const Marks& marks,
-          const FeatureLevel& level)
+  StepRun(tree::NodeSource& nodes, OwnedBranches& branches, Intents& intents, GivenEnds& given_ends,
+          const Marks& marks, const FeatureLevel& level)
       : nodes_(nodes),
         branches_(branches),
         intents_(intents),
+        given_ends_(given_ends),
         marks_(marks),
         level_(level),
         evaluation_(nodes, intents) {}
@@ -50,6 +52,8 @@ class StepRun {
   // For a PREPARE: if the steps on keys that are served here pass, the run pins those keys. A
   // second run must give way unless the intent that it replaces still pins all its keys here.
   Verdict prepare(const LoggedWrite& write, uint64_t now_ms);
+  // The time by which it has judged holds.
+  uint64_t as_of_ms() const { return as_of_ms_; }
   // For a RESOLVE: the run ends some intents on those of their keys that are served here.
   Verdict resolve(const LoggedWrite& write);
   // The label of the changes that it makes (marks.h).
@@ -70,6 +74,7 @@ class StepRun {
     // Its key, and its intent.
     std::pair<std::string_view, uint64_t> name;
     uint64_t holds_from_ms = 0;
+    int64_t behind_ms = 0;
 
     auto operator<=>(const ResolvedPin&) const = default;
   };
@@ -79,11 +84,12 @@ class StepRun {
   void erase_expired_rows();
   void write_rows();
   void record_commit(std::string_view deciding_key, std::string_view steps, uint64_t holds_from_ms);
-  bool commit_pin(const pb::Pin& pin, uint64_t holds_from_ms, OwnedBranch& owned);
+  bool commit_pin(const pb::Pin& pin, const ResolvedPin& resolved, OwnedBranch& owned);
 
   tree::NodeSource& nodes_;
   OwnedBranches& branches_;
   Intents& intents_;
+  GivenEnds& given_ends_;
   const Marks& marks_;
   const FeatureLevel& level_;
 
@@ -94,6 +100,7 @@ class StepRun {
   pb::StepResults results_;
   uint64_t holds_from_ms_ = 0;
   pb::PartResult part_result_;
+  uint64_t as_of_ms_ = 0;
   // For each step, the part of the decision that it is in, or kLocal. Later steps are local.
   std::vector<int> part_of_step_;
   std::vector<pb::Pin> new_pins_;
@@ -101,6 +108,8 @@ class StepRun {
   uint64_t replaced_intent_ = 0;
   std::optional<pb::CommitRecord> new_commit_;
   std::vector<ResolvedPin> resolved_pins_;
+  // The new holds whose ends are not those that the deciding group gave.
+  std::vector<EndSpans::Span> moved_ends_;
   uint64_t resolved_label_ = 0;
 };
 

@@ -6,6 +6,7 @@
 #include "base/probes.h"
 #include "base/serialize.h"
 #include "base/uuid.h"
+#include "group/observed_effects.h"
 #include "group/perform.h"
 #include "group/unfinished_restores.h"
 #include "tree/rows.h"
@@ -17,6 +18,10 @@ namespace {
 
 pb::Reply::Status status_of(const pb::WriteResult& result) {
   return result.done() ? pb::Reply::DONE : pb::Reply::NO;
+}
+
+WriteOutcome::Kind outcome_of(const pb::WriteResult& result) {
+  return result.done() ? WriteOutcome::kPassed : WriteOutcome::kFailed;
 }
 
 // Zero if none of the rows is a hold.
@@ -42,6 +47,13 @@ VisitPlan plan_of(const LoggedWrite& claim, const pb::Decision::Run& run) {
   return {.result = parsed<pb::Visit>(run.visit()),
           .inserts = run.inserts(),
           .ttl_ms = travel->ttl_ms()};
+}
+
+// No later restore could stop its writes, as it does those of a fenced one (restore_fences.h).
+bool begins_unfenced_restore(const LoggedWrite& write) {
+  if (write.kind != pb::Write::BAR_DATES || write.fence != 0) return false;
+  const auto dates = parsed<pb::DateSet>(write.value);
+  return dates.has_restore() && !dates.restore().finished();
 }
 
 }  // namespace
@@ -95,19 +107,30 @@ bool WriteApplier::apply(const LoggedWrite& write, tree::Edit& edit, ApplyResult
     return true;
   }
 
+  // An edit tells only of the expired rows that it erases, and this one may be overwritten.
+  if (owned->branch.summary.has_expired_rows(time_.now_ms())) {
+    const size_t index = leaf->lower_bound(write.key);
+    const std::optional<tree::Row> row = leaf->row_at(index, write.key);
+    if (row && tree::has_expired(row->expiry, time_.now_ms()))
+      given_ends_.note_expiry(*leaf, index);
+  }
   Target target{owned->branch, *leaf};
   if (!perform(write, time_.now_ms(), level_, edit, target, apply_result.result)) return false;
   const int64_t row_change = edit.row_change();
   if (apply_result.result.expiry_ms() != tree::kNoExpiry) {
     apply_result.result.set_total_shift_ms(hold_shift_.total_ms());
   }
-  if (!retry_records_.record(edit, write, apply_result.result, time_.now_ms())) return false;
+  if (!record(write, edit, apply_result.result)) return false;
 
   // Nothing can fail from here on, so the write takes effect.
   time_.note_used(request_date_ms(write));
   if (write.kind == pb::Write::LOAD) {
-    const uint64_t until_ms = last_end_in(write.value);
-    if (until_ms > time_.now_ms()) hold_shift_.note_load(level_ >= kAnchoredTime ? until_ms : 0);
+    apply_result.outcome.choice = choice_of_load(apply_result.result.value());
+    if (level_ >= kLoadedEnds) {
+      hold_shift_.note_load(write.value, apply_result.result.value(), time_.now_ms());
+    } else if (const uint64_t until_ms = last_end_in(write.value); until_ms > time_.now_ms()) {
+      hold_shift_.note_old_load(level_ >= kAnchoredTime ? until_ms : 0);
+    }
     if (is_noted) {
       const std::string_view end = lower_high(write.next_key, apply_result.result.value());
       fences_.note_stored(write.fence, {std::string(write.key), std::string(end)});
@@ -123,6 +146,29 @@ bool WriteApplier::apply(const LoggedWrite& write, tree::Edit& edit, ApplyResult
   }
   rows_ += row_change;
   apply_result.status = status_of(apply_result.result);
+  apply_result.outcome.kind = WriteOutcome::kPassed;
+  return true;
+}
+
+bool WriteApplier::redo(const LoggedWrite& write, const Redo& redo, tree::Edit& edit,
+                        ApplyResult& apply_result) {
+  LoggedWrite other = write;
+  other.kind = redo.kind;
+  other.value = redo.value;
+  other.coordination = redo.coordination;
+  redone_ = &write;
+  const bool is_applied = walk::travels(other.kind) ? follow(redo.plan, other, edit, apply_result)
+                                                    : apply(other, edit, apply_result);
+  redone_ = nullptr;
+  return is_applied;
+}
+
+bool WriteApplier::record(const LoggedWrite& write, tree::Edit& edit,
+                          const pb::WriteResult& result) {
+  if (redone_ != nullptr)
+    return retry_records_.record_without_result(edit, *redone_, time_.now_ms());
+  if (!retry_records_.record(edit, write, result, time_.now_ms())) return false;
+  if (write_observer != nullptr) report_write(write, result, time_.now_ms());
   return true;
 }
 
@@ -183,6 +229,14 @@ bool WriteApplier::visit(const LoggedWrite& write, tree::Edit& edit, ApplyResult
   const auto decision = parsed<pb::Decision>(write.coordination);
   VisitPlan plan =
       decision.has_run() ? plan_of(write, decision.run()) : plan_visit(write, time_.now_ms());
+  std::string choice = choice_of_visit(write, plan);
+  if (!follow(std::move(plan), write, edit, apply_result)) return false;
+  if (apply_result.outcome.kind == WriteOutcome::kPassed) apply_result.outcome.choice.swap(choice);
+  return true;
+}
+
+bool WriteApplier::follow(VisitPlan plan, const LoggedWrite& write, tree::Edit& edit,
+                          ApplyResult& apply_result) {
   step_run_.clear();
   // The steps must live until they have been staged.
   std::string steps;
@@ -210,7 +264,9 @@ bool WriteApplier::visit(const LoggedWrite& write, tree::Edit& edit, ApplyResult
   for (const KeyRange& range : plan.erased) {
     step_run_.erase_range(*owned_branches_.find(Position{range.low}), range, time_.now_ms());
   }
-  return conclude(write, edit, apply_result);
+  if (!conclude(write, edit, apply_result)) return false;
+  if (write_observer != nullptr && result.done()) report_visit(write, plan, steps);
+  return true;
 }
 
 bool WriteApplier::conclude(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result) {
@@ -223,7 +279,8 @@ bool WriteApplier::conclude(const LoggedWrite& write, tree::Edit& edit, ApplyRes
   if (!step_run_.stage(edit, level_)) return false;
   const int64_t row_change = edit.row_change();
   if (result.expiry_ms() != tree::kNoExpiry) result.set_total_shift_ms(hold_shift_.total_ms());
-  if (!retry_records_.record(edit, write, result, time_.now_ms())) return false;
+  if (!record(write, edit, result)) return false;
+  apply_result.outcome.kind = outcome_of(result);
   time_.note_used(request_date_ms(write));
   commit_step_run(row_change);
   apply_result.status = status_of(result);
@@ -250,12 +307,16 @@ bool WriteApplier::write_part(const LoggedWrite& write, tree::Edit& edit,
   }
   if (write.kind == pb::Write::RESOLVE) {
     stream_.relabel(std::max<uint64_t>(step_run_.resolved_label(), 1));
+  } else if (verdict == Verdict::kPassed) {
+    apply_result.holds_met = given_ends_.met_by(write.value, step_run_.as_of_ms());
+    if (!apply_result.holds_met) return false;
   }
   if (!step_run_.stage(edit, level_)) return false;
   if (date_ms != 0 && !time_.is_too_new(write.key, date_ms)) time_.note_used(date_ms);
   commit_step_run(edit.row_change());
   apply_result.result.set_done(verdict == Verdict::kPassed);
   serialize(step_run_.part_result(), *apply_result.result.mutable_value());
+  apply_result.outcome.kind = outcome_of(apply_result.result);
   apply_result.status = status_of(apply_result.result);
   return true;
 }
@@ -274,6 +335,7 @@ bool WriteApplier::would_answer_unrun(const LoggedWrite& write) const {
 // Or a restore keeps it out.
 WriteApplier::IdCheck WriteApplier::check_request_id(const LoggedWrite& write,
                                                      ApplyResult& apply_result) const {
+  if (redone_ != nullptr) return IdCheck::kMayRun;
   switch (retry_records_.find(nodes_, write, apply_result.result)) {
     case RetryRecords::Lookup::kNodeMissing:
       return IdCheck::kNodeMissing;
@@ -328,12 +390,16 @@ WriteApplier::IdCheck WriteApplier::check_request_id(const LoggedWrite& write,
 
 bool WriteApplier::is_kept_out(const LoggedWrite& write, uint64_t date_ms,
                                ApplyResult& apply_result) const {
-  if (write.fence == 0 && !fences_.lists_any() && !time_.may_bar(date_ms, pb::DateSet::RESTORED))
-    return false;
   const auto refuse = [&](pb::Reply::Status status) {
     apply_result.status = status;
     return true;
   };
+  // An older program takes this status to say that it should be replaced.
+  if (level_ >= kExactRestoreBars && begins_unfenced_restore(write)) {
+    return refuse(pb::Reply::MALFORMED);
+  }
+  if (write.fence == 0 && !fences_.lists_any() && !time_.may_bar(date_ms, pb::DateSet::RESTORED))
+    return false;
   const OwnedBranch& owned = *owned_branches_.find(Position{write.key});
   const Era era = era_of(owned.epoch);
   if (write.kind == pb::Write::BAR_DATES) {

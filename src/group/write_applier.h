@@ -21,6 +21,7 @@
 #include "group/step_run.h"
 #include "group/untouched_slices.h"
 #include "group/visit.h"
+#include "group/write_outcomes.h"
 
 namespace roamtree::group {
 
@@ -34,6 +35,7 @@ struct ApplyResult {
   bool held_up = false;
   pb::Reply::Status status = pb::Reply::DONE;
   pb::WriteResult result;
+  WriteOutcome outcome;
   // With ID_TOO_OLD: the write's session has already acknowledged this ID.
   bool acknowledged = false;
   // A visit found a record, but its call has been cancelled here, so it must go no further. The
@@ -43,16 +45,20 @@ struct ApplyResult {
   bool no_room_for_session = false;
   // With ID_TOO_OLD: a date that another group, which has barred the write's, would take.
   uint64_t unbarred_date_ms = 0;
+  // For a PREPARE that has made an intent. Replicas may differ in this.
+  std::optional<pb::HoldsMet> holds_met;
 
   void clear() {
     owned = true;
     held_up = false;
     status = pb::Reply::DONE;
     result.Clear();
+    outcome = {};
     acknowledged = false;
     is_cancelled = false;
     no_room_for_session = false;
     unbarred_date_ms = 0;
+    holds_met.reset();
   }
 };
 
@@ -64,6 +70,7 @@ class WriteApplier {
     const FeatureLevel& level;
     GroupTime& time;
     HoldShift& hold_shift;
+    GivenEnds& given_ends;
     uint64_t& rows;
     OwnedBranches& owned_branches;
     uint64_t& earliest_expiry_ms;
@@ -81,6 +88,7 @@ class WriteApplier {
         level_(parts.level),
         time_(parts.time),
         hold_shift_(parts.hold_shift),
+        given_ends_(parts.given_ends),
         rows_(parts.rows),
         owned_branches_(parts.owned_branches),
         earliest_expiry_ms_(parts.earliest_expiry_ms),
@@ -96,6 +104,8 @@ class WriteApplier {
   // A write that is refused returns true.
   [[nodiscard]] bool apply(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result);
   // As in Group.
+  [[nodiscard]] bool redo(const LoggedWrite& write, const Redo& redo, tree::Edit& edit,
+                          ApplyResult& apply_result);
   bool would_answer_unrun(const LoggedWrite& write) const;
   VisitPlan plan_visit(const LoggedWrite& write, uint64_t now_ms) const;
   void prefetch(const LoggedWrite& write) const;
@@ -104,6 +114,9 @@ class WriteApplier {
   bool write_steps(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result);
   bool write_part(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result);
   bool visit(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result);
+  bool follow(VisitPlan plan, const LoggedWrite& write, tree::Edit& edit,
+              ApplyResult& apply_result);
+  bool record(const LoggedWrite& write, tree::Edit& edit, const pb::WriteResult& result);
   // Carries out `step_run_`, and records `apply_result.result` as the write's. If there is no room
   // for that, it refuses the write instead.
   bool conclude(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result);
@@ -122,6 +135,7 @@ class WriteApplier {
   const FeatureLevel& level_;
   GroupTime& time_;
   HoldShift& hold_shift_;
+  GivenEnds& given_ends_;
   uint64_t& rows_;
   OwnedBranches& owned_branches_;
   uint64_t& earliest_expiry_ms_;
@@ -133,7 +147,9 @@ class WriteApplier {
   ChangeStream& stream_;
   UntouchedSlices& untouched_slices_;
 
-  StepRun step_run_{nodes_, owned_branches_, intents_, marks_, level_};
+  // During `redo`: the write that was logged.
+  const LoggedWrite* redone_ = nullptr;
+  StepRun step_run_{nodes_, owned_branches_, intents_, given_ends_, marks_, level_};
 };
 
 // The keys that the write names. A load goes no further than its last row in the branch.

@@ -107,9 +107,20 @@ void advise(const Obstacle& obstacle, const replica::Replica& replica,
   };
   switch (obstacle.cause) {
     case pb::Outage::NO_LEADER:
+      // A vote must be logged too.
+      if (!replica.full_voters().empty()) {
+        return say("the group has no leader, and no room is left on the disks of {1}",
+                   "Make room on those disks, and start any members that are down.",
+                   addresses_of(replica.full_voters(), transport));
+      }
       return say("the group has no leader that its member {0} can reach",
                  "Start its members that are down, and check the network between them.");
     case pb::Outage::LOG_STALLED:
+      if (!replica.full_voters().empty()) {
+        return say("no room is left on the disks of {1}, even for the group's log",
+                   "Make room on those disks, or enlarge them.",
+                   addresses_of(replica.full_voters(), transport));
+      }
       return say("the group's leader, {0}, cannot get its log stored by a majority",
                  "Check the disks of {1}, and that large packets from {0} reach them.",
                  followers_of(replica, transport));

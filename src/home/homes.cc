@@ -7,6 +7,7 @@
 #include "balance/layout.h"
 #include "base/probes.h"
 #include "home/eras.h"
+#include "home/move/retiring.h"
 #include "home/older_homes.h"
 #include "home/stream_memory.h"
 #include "home/stream_reading.h"
@@ -54,7 +55,12 @@ Homes::Homes(const Settings& settings, const walk::WalkerSettings& walker_settin
 void Homes::receive(PeerId from, pb::MoveMessage& message) {
   move_channel_.received(message);
   Home* home = find(GroupId{message.to_group()});
-  if (home == nullptr) return move_channel_.forward(message);
+  if (home == nullptr) {
+    if (replica::Replica* top = replicas_.find(kTopGroup)) {
+      tell_fate_without_leader(*top, from, message, move_channel_);
+    }
+    return move_channel_.forward(message);
+  }
   if (is_of_earlier_era(message)) return;
   GroupStateMachine& machine = GroupStateMachine::of(*replicas_.find(home->id()));
   if (machine.history_check().receive(message)) home->receive(from, message);
@@ -62,7 +68,7 @@ void Homes::receive(PeerId from, pb::MoveMessage& message) {
 
 void Homes::receive(PeerId from, const pb::ControlMessage& message) {
   if (Home* top = message.has_mark_query() ? find(kTopGroup) : nullptr) {
-    top->mark_coordinator().receive(from, message.mark_query());
+    top->receive(from, message.mark_query());
   }
   if (message.has_history_question()) {
     pb::HistoryAnswer answered = answer(message.history_question());

@@ -25,7 +25,8 @@ int64_t time_of(const Votes::Vote& vote, Instant now, double rate = 1) {
 
 // The most by which a majority of the votes can be ahead of the home's steady clock. That clock may
 // have skipped since a vote was heard, and would then seem to be borne out by it. So no vote is
-// advanced by more than the youngest votes that make a majority.
+// advanced by more than the youngest votes that make a majority. A skip during a round trip looks
+// like a slow packet, so a vote gets the benefit of a longer round trip only if that recurs.
 int64_t most_supported_ms(const Votes& votes, Instant now) {
   const auto silence_ms = [&](const Votes::Vote& vote) {
     return (now - vote.clock->heard_at) / 1ms;
@@ -34,7 +35,8 @@ int64_t most_supported_ms(const Votes& votes, Instant now) {
       -votes.reached_by_most([&](const Votes::Vote& vote) { return -silence_ms(vote); }),
       kLongestSupport / 1ms);
   return votes.reached_by_most([&](const Votes::Vote& vote) {
-    return vote.most_ahead_ms() - std::max<int64_t>(silence_ms(vote) - believed_ms, 0);
+    return vote.most_ahead_ms() - vote.clock->slowdown_ms -
+           std::max<int64_t>(silence_ms(vote) - believed_ms, 0);
   });
 }
 

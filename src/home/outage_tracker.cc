@@ -96,13 +96,16 @@ void OutageTracker::note_timeout(const replica::Replica& led, const pb::Continua
   const group::OwnedBranch* owned =
       group_of(led).owned_branches().find(walk::position_of(operation));
   if (waited < settings_.least_wait || awaits_route || owned == nullptr) return;
+  // A read may need an entry too, which erases an ended hold or resolves a pin.
+  const std::optional<pb::Outage::Cause> stall = stall_of(led.group());
   if (const pb::Pin* pin = pin_in_the_way(group_of(led).intents(), operation)) {
     const KeyRange keys{std::min(pin->key(), operation.key()),
                         successor_of(std::max(pin->key(), operation.key()))};
-    return watch(led.group(), operation, pb::Outage::PINNED, keys, now, waited);
+    return watch(led.group(), operation, stall.value_or(pb::Outage::PINNED), keys, now, waited);
   }
   const bool awaits_disk = led.nodes().loading_since() <= now - waited / 2;
-  watch(led.group(), operation, awaits_disk ? pb::Outage::DISK_STALLED : pb::Outage::UNEXPLAINED,
+  watch(led.group(), operation,
+        awaits_disk ? pb::Outage::DISK_STALLED : stall.value_or(pb::Outage::UNEXPLAINED),
         owned->branch.range, now, waited);
 }
 
@@ -146,6 +149,18 @@ void OutageTracker::narrow_watches(const pb::Continuation& operation) {
     return false;
   });
   if (watches->second.empty()) watches_.erase(watches);
+}
+
+std::optional<pb::Outage::Cause> OutageTracker::stall_of(GroupId group) const {
+  const auto examined = examined_.find(group);
+  if (examined == examined_.end()) return std::nullopt;
+  for (const Episode& episode : examined->second.episodes) {
+    const pb::Outage::Cause cause = episode.obstacle.cause;
+    // One examination may have caught an entry on its way.
+    if (episode.last_seen - episode.first_seen <= settings_.check_interval) continue;
+    if (cause == pb::Outage::LOG_STALLED || cause == pb::Outage::DISK_STALLED) return cause;
+  }
+  return std::nullopt;
 }
 
 bool OutageTracker::has_obstacle_for(GroupId group, const pb::Continuation& operation) const {

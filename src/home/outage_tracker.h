@@ -78,6 +78,8 @@ class OutageTracker {
   void watch(GroupId group, const pb::Continuation& operation, pb::Outage::Cause cause,
              const KeyRange& range, Instant now, Duration waited = {});
   void narrow_watches(const pb::Continuation& operation);
+  // Why the group applies no entries, if it does not.
+  std::optional<pb::Outage::Cause> stall_of(GroupId group) const;
   bool has_obstacle_for(GroupId group, const pb::Continuation& operation) const;
   // Null unless the episode has lasted long enough, and this server is the one to tell of it.
   const replica::Replica* reporter_of(GroupId group, const Episode& episode) const;

@@ -10,8 +10,8 @@ namespace {
 // A pass over a group of 200 MB takes 40 s.
 constexpr Duration kStepInterval = 25ms;
 constexpr Duration kPassInterval = 10s;
-// A pass is due when the rows that have gone reach those that are left, divided by this.
-constexpr uint64_t kLostRowsDivisor = 16;
+// A pass is due when the leaves have lost as many bytes as the group has, divided by this.
+constexpr uint64_t kThinningDivisor = 16;
 // A smaller group has nothing worth giving back.
 constexpr uint64_t kLeastGroupBytes = 1 << 20;
 
@@ -19,18 +19,20 @@ constexpr uint64_t kLeastGroupBytes = 1 << 20;
 
 Instant Repacker::turn(Instant now) {
   const group::Group& group = leadership_.group();
-  lost_rows_ += rows_ - std::min(rows_, group.rows());
-  rows_ = group.rows();
   if (!due_) due_ = now + kPassInterval;
-  if (now < *due_) return *due_;
-  if (!cursor_ && lost_rows_ > rows_ / kLostRowsDivisor) {
-    lost_rows_ = 0;
+  // A small cache keeps a node that has loaded for this turn only.
+  const uint64_t loads = leadership_.nodes().loads_completed();
+  if (now < *due_ && missed_at_.value_or(loads) == loads) return *due_;
+  missed_at_.reset();
+  const uint64_t group_bytes = group.pages() * group.node_bytes();
+  if (!cursor_ && group.thinned_bytes() - thinned_before_pass_ > group_bytes / kThinningDivisor) {
     cursor_ = "";
   }
-  if (group.pages() * group.node_bytes() < kLeastGroupBytes) cursor_.reset();
+  if (cursor_ == "") thinned_before_pass_ = group.thinned_bytes();
+  if (group_bytes < kLeastGroupBytes) cursor_.reset();
   if (group.id() == kTopGroup || group.level() < kRepacking)
     return due_.emplace(now + kPassInterval);
-  if (cursor_ && may_log(now)) take_step();
+  if (cursor_ && may_log(now) && !take_step()) missed_at_ = loads;
   return due_.emplace(now + (cursor_ ? kStepInterval : kPassInterval));
 }
 
@@ -41,30 +43,33 @@ bool Repacker::may_log(Instant now) const {
          replica.has_room_for_background_changes() && replica.full_voters().empty();
 }
 
-// A step that finds a node missing is taken again.
-void Repacker::take_step() {
+bool Repacker::take_step() {
   const group::Group& group = leadership_.group();
   const group::OwnedBranch* owned = group.owned_branches().find(Position{*cursor_});
   if (owned == nullptr) {
     const auto next = group.owned_branches().all().upper_bound(*cursor_);
-    if (next == group.owned_branches().all().end()) return cursor_.reset();
+    if (next == group.owned_branches().all().end()) {
+      cursor_.reset();
+      return true;
+    }
     owned = &next->second;
     cursor_ = owned->branch.range.low;
   }
   const std::optional<KeyRange> run = tree::run_from(leadership_.nodes(), owned->branch, *cursor_);
-  if (!run) return;
+  if (!run) return false;
   const std::optional<bool> is_worth_it =
       tree::is_worth_repacking(leadership_.nodes(), owned->branch, *run, group.node_bytes());
-  if (!is_worth_it) return;
+  if (!is_worth_it) return false;
   if (*is_worth_it && !owned->sealed_for) {
     pb::Command command;
     command.mutable_repack()->set_low(run->low);
     command.mutable_repack()->set_high(run->high);
     const std::optional<replica::LogIndex> index = leadership_.propose(command);
-    if (!index) return;
+    if (!index) return true;
     logged_at_ = *index;
   }
   cursor_ = run->high.empty() ? std::nullopt : std::optional(run->high);
+  return true;
 }
 
 }  // namespace roamtree::home

@@ -17,6 +17,8 @@ namespace {
 
 constexpr Duration kLookInterval = 50ms;
 constexpr uint64_t kTimeIntervalMs = 1000;
+// On full disks, each entry takes a block of the little room that is kept for reads.
+constexpr uint64_t kTimeIntervalWhenFullMs = 60'000;
 // Of two votes that differ a little, the later stays for this long, in case the third returns, or
 // until a hold needs a date.
 constexpr Duration kPatience = 2s;
@@ -149,6 +151,10 @@ void Timekeeper::look_at_clocks(Instant now, bool follows_at_once) {
                  raw(group.id()), by_ms / 1000);
   } else if (group.has_holds() &&
              leadership_.present_ms() >= group.time().now_ms() + kTimeIntervalMs) {
+    if (leadership_.present_ms() < group.time().now_ms() + kTimeIntervalWhenFullMs &&
+        !leadership_.replica().full_voters().empty()) {
+      return;
+    }
     // Any entry logs the time.
     pb::Command command;
     command.mutable_purge();
@@ -182,8 +188,14 @@ bool Timekeeper::keep_only_answers(const Round& round, HeardMembers& heard, Inst
     return has_answered(member.id) &&
            !offset_of(member.id, member.clock.stamp, leadership_.clocks().timekeeping());
   };
-  const bool can_hurry = std::ranges::any_of(heard, can_be_anchored) &&
-                         leadership_.clocks().votes_of(heard).has_majority();
+  // But if all are to be anchored anew, a round without their answers is of no use.
+  const Votes votes = leadership_.clocks().votes_of(heard);
+  const pb::Timekeeping* logged = leadership_.clocks().timekeeping();
+  const bool needs_all = votes.counts_former_voters() ||
+                         (logged != nullptr &&
+                          must_shed_an_anchor(leadership_.replica().latest_membership(), *logged));
+  const bool can_hurry =
+      std::ranges::any_of(heard, can_be_anchored) && votes.has_majority() && !needs_all;
   if (!can_hurry && now < round.began_at + MemberClocks::kVoteLife &&
       std::ranges::any_of(leadership_.replica().members(), is_awaited)) {
     return false;

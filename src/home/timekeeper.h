@@ -1,8 +1,9 @@
 // Logs all that keeps a group's time (group/group_time.h): its members' anchors, what their wall
 // clocks say, each relabelling, and the steps by which the ends of its holds then move.
 //
-// While the group has holds, this also logs the time every second. An outage that nobody vouches
-// for would otherwise take with it all the time for which the group had been idle.
+// While the group has holds, this also logs the time every second, or every minute on full disks.
+// An outage that nobody vouches for would otherwise take with it all the time for which the group
+// had been idle.
 #pragma once
 
 #include <optional>

@@ -30,20 +30,32 @@ constinit std::atomic<Duration> forks_yield_at = Duration{};
 // reset it, and so that it needs neither a constructor nor a destructor.
 struct Gate {
   void enter() {
-    for (inside++; is_closed(); inside++) {
-      inside--;
-      while (is_closed()) std::this_thread::sleep_for(kPollInterval);
-    }
+    while (!try_to_enter()) await_opening();
+  }
+
+  bool try_to_enter() {
+    inside++;
+    if (!is_closed()) return true;
+    inside--;
+    return false;
+  }
+
+  void await_opening() const {
+    while (is_closed()) std::this_thread::sleep_for(kPollInterval);
   }
 
   bool is_closed() const {
     return closers > 0 || (forkers > 0 && steady_time() < forks_yield_at.load());
   }
 
-  void close(Duration patience) {
+  void close(Duration patience) { close(patience, steady_time()); }
+
+  // The patience is counted from `since`.
+  void close(Duration patience, const std::atomic<Duration>& since) {
     closers++;
-    const Duration give_up_at = steady_time() + patience;
-    while (inside > 0 && steady_time() < give_up_at) std::this_thread::sleep_for(kPollInterval);
+    while (inside > 0 && steady_time() < since.load() + patience) {
+      std::this_thread::sleep_for(kPollInterval);
+    }
   }
 
   // Hands a closed gate over to a fork.
@@ -59,6 +71,7 @@ struct Gate {
 
 constinit Gate turns;
 constinit Gate lookups;
+constinit std::atomic<Duration> last_lookup_began = Duration{};
 // How many Busy this thread has. It may have some even while it forks, if a signal handler does so.
 constinit thread_local int depth = 0;
 // While this thread is in the middle of a fork: the parent's process ID.
@@ -67,7 +80,7 @@ constinit std::atomic<uint64_t> forks = 0;
 
 void before_fork() {
   if (depth > 0) turns.inside--;
-  lookups.close(kLongestWaitForLookups);
+  lookups.close(kLongestWaitForLookups, last_lookup_began);
   turns.close(kLongestWaitForTurns);
   forks_yield_at = steady_time() + kLongestFork;
   lookups.leave_to_fork();
@@ -133,7 +146,14 @@ Idle::~Idle() {
   depth = depth_;
 }
 
-LookingUp::LookingUp() { lookups.enter(); }
+// The time is noted before each try, so that a fork which finds this thread inside also sees that.
+LookingUp::LookingUp() {
+  do {
+    lookups.await_opening();
+    last_lookup_began = steady_time();
+  } while (!lookups.try_to_enter());
+}
+
 LookingUp::~LookingUp() { lookups.inside--; }
 
 void run_alone(absl::FunctionRef<void()> task) {

@@ -36,6 +36,16 @@ TEST(ForkGate, AForkComesBetweenTheTurnsOfAThreadThatIsNearlyAlwaysBusy) {
   for (int forks = 0; forks < 10; forks++) EXPECT_TRUE(child_finds_clear(is_locked));
 }
 
+TEST(ForkGate, OnlyTheFirstForkWaitsForALookupThatHangs) {
+  const LookingUp hanging;
+  const auto began = std::chrono::steady_clock::now();
+  for (int forks = 0; forks < 10; forks++) EXPECT_TRUE(child_finds_clear(false));
+  const auto took = std::chrono::steady_clock::now() - began;
+  EXPECT_GT(took, 1s);
+  // To wait at each would take 20 s.
+  EXPECT_LT(took, 15s);
+}
+
 TEST(ForkGate, ABusyThreadMayItselfFork) {
   const Busy busy;
   EXPECT_TRUE(child_finds_clear(false));

@@ -182,6 +182,48 @@ TEST_F(Handshakes, ADiallerThatWasSlowToReadAnAnswerStillFinishes) {
   EXPECT_THAT(server.packets, ElementsAre("hello"));
 }
 
+// Each side runs for ten seconds while the other stands still, so that is how far apart they seem.
+TEST_F(Handshakes, AFarClientConnectsThoughEachOfItsDialsFailsOnTime) {
+  for (const auto& context : {decltype(tls)(), tls}) {
+    Driven server({.silence_timeout = 1min, .tls = context});
+    ASSERT_EQ(server.network.listen("127.0.0.1:0"), std::nullopt);
+    Driven client({.silence_timeout = 1min, .tls = context});
+    size_t dials = 0;
+    for (int round = 0; round < 6 && server.packets.empty(); round++) {
+      for (const Instant end = client.time + 10s; client.time < end; client.time += 100ms) {
+        if (client.closed.size() == dials) {
+          client.network.send(client.network.dial(server.network.address().to_string()),
+                              std::to_string(++dials));
+        }
+        client.take_turn(1ms);
+      }
+      // At first the server might as well be paused, and no dial may wait over 3 s for it.
+      EXPECT_GE(client.closed.size(), 3);
+      for (; server.time < client.time; server.time += 100ms) server.take_turn(5ms);
+    }
+    // Nothing arrives that was sent on a dial which the client was told had failed.
+    EXPECT_THAT(server.packets, ElementsAre(std::to_string(client.closed.size() + 1)));
+  }
+}
+
+TEST_F(Handshakes, AServerWaitsLongForOnlyAFewAndNotForEver) {
+  Driven server({.silence_timeout = 1min, .per_host = {.max_handshakes = 16}});
+  ASSERT_EQ(server.network.listen("127.0.0.1:0"), std::nullopt);
+  std::vector<Descriptor> sockets;
+  std::vector<pollfd> watched;
+  for (int count = 0; count < 5; count++) {
+    sockets.push_back(begin_connect(Endpoint::from_number(server.network.address()).value(), 1min));
+    watched.push_back({.fd = sockets.back().get(), .events = POLLRDHUP});
+    pollfd greeted{.fd = sockets.back().get(), .events = POLLIN};
+    while (poll(&greeted, 1, 0) == 0) server.take_turn();
+  }
+  for (const auto& [wait, closed] : {std::pair(3s, 3), std::pair(87s, 5)}) {
+    server.time += wait;
+    while (poll(watched.data(), watched.size(), 0) < closed) server.take_turn();
+    EXPECT_EQ(poll(watched.data(), watched.size(), 0), closed);
+  }
+}
+
 TEST_F(Handshakes, TheHostThatHasTheMostMakesWay) {
   Driven server({.silence_timeout = 1min, .max_handshakes = 4, .tls = tls});
   ASSERT_EQ(server.network.listen("127.0.0.1:0"), std::nullopt);

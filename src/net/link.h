@@ -10,6 +10,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/clock.h"
@@ -84,6 +85,8 @@ class Link {
   void note_hang_up() { hung_up_ = true; }
 
   void enqueue(std::string_view packet) { outbox_.add(packet); }
+  // Only before the first packet has been written.
+  Outbox exchange_outbox(Outbox outbox) { return std::exchange(outbox_, std::move(outbox)); }
   // Writes what is due, or leaves that to `sender` unless it is null. Returns when to call again,
   // or kNever.
   Instant write(Instant now, Sender* sender);
@@ -103,6 +106,8 @@ class Link {
   bool is_connected() const { return connected_; }
   bool is_mid_frame() const { return reader_.is_mid_frame(); }
   Duration time_since_upload_moved() const { return net::time_since_upload_moved(socket_); }
+  const Descriptor& socket() const { return socket_; }
+  bool awaits_machine() const { return socket_ && is_connecting(socket_); }
   bool has_socket() const { return static_cast<bool>(socket_); }
   // Whether the socket has taken any bytes, which shows that somebody accepted the connection.
   bool has_sent() const { return has_sent_; }

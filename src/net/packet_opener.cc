@@ -106,7 +106,8 @@ std::optional<FeatureLevel> PacketOpener::feature_level_of(PeerId server) const 
 
 void PacketOpener::hear_signal(Peer& peer) {
   const std::optional<Duration> unexplained =
-      peer.path.hear(incoming_.packet().signal(), meter_.signal(), *peer.packet_at);
+      peer.path.hear(incoming_.packet().signal(), meter_.signal(),
+                     traffic_.bytes_sent + traffic_.bytes_received, *peer.packet_at);
   if (peer.address.empty())
     peer.needed_gap = flow::gap_needed_by_client(peer.path.signal(*peer.packet_at));
   // A client's word must not make a server seem slow.

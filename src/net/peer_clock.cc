@@ -1,6 +1,7 @@
 #include "net/peer_clock.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace roamtree::net {
 namespace {
@@ -46,8 +47,18 @@ void PeerClock::read_stamps(const pb::Packet& packet, Instant now, const Clock& 
   measured_at_ = now;
   heard_->echoed_ms = echoed_ms;
   heard_->most_ahead_ms = heard_->stamp.ms - echoed_ms + kRoundingMs;
+  note_slowdown(echoed_ms, local_ms);
   distance_ = {std::clamp<int64_t>(local_ms - echoed_ms, 0, kStampLife / 1ms) * 1ms,
                packet.nearest_ms() * 1ms};
+}
+
+void PeerClock::note_slowdown(int64_t echoed_ms, int64_t local_ms) {
+  const int64_t trip_ms = std::max<int64_t>(local_ms - echoed_ms, 0);
+  if (echoed_ms >= later_trip_ended_ms_) {
+    earlier_trip_ms_ = std::exchange(later_trip_ms_, trip_ms);
+    later_trip_ended_ms_ = local_ms;
+  }
+  heard_->slowdown_ms = std::max<int64_t>(trip_ms - earlier_trip_ms_.value_or(trip_ms), 0);
 }
 
 // An earlier round trip is forgotten, since this machine may have been paused with its clocks.

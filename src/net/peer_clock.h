@@ -32,6 +32,9 @@ struct HeardClock {
   int64_t most_ahead_ms = 2 * kFarthestMs;
   // The round trip that gave the second began after the hearer's steady clock had said this.
   int64_t echoed_ms = 0;
+  // How much longer that round trip seemed than one which ended before it began. The hearer's clock
+  // may have skipped by as much.
+  int64_t slowdown_ms = 0;
   // From release 0.4.0 only: where the latest jump ahead that this clock tells of has ended.
   uint64_t leapt_to_ms = 0;
 };
@@ -58,10 +61,15 @@ class PeerClock {
 
  private:
   void note_stamp(const pb::Packet& packet, Instant now, int64_t local_ms);
+  void note_slowdown(int64_t echoed_ms, int64_t local_ms);
 
   std::optional<HeardClock> heard_;
   std::optional<Distance> distance_;
   Instant measured_at_{};
+  // The lengths of the last two round trips that did not overlap, and when the later ended.
+  std::optional<int64_t> earlier_trip_ms_;
+  std::optional<int64_t> later_trip_ms_;
+  int64_t later_trip_ended_ms_ = 0;
 };
 
 }  // namespace roamtree::net

@@ -117,6 +117,11 @@ Instant Peers::last_sent_to(PeerId peer) const {
   return found == nullptr ? Instant{} : found->sent_at;
 }
 
+Instant Peers::last_dialled(PeerId server) const {
+  const Peer* found = find(server);
+  return found == nullptr ? Instant{} : found->dialled_at;
+}
+
 size_t Peers::backlog(PeerId peer) const {
   return has_link(peer) ? network_.backlog(open_link_to(*find(peer))) : 0;
 }
@@ -189,6 +194,7 @@ LinkId Peers::link_to(Peer& peer) {
   if (const LinkId link = open_link_to(peer); link != kNoLink) return link;
   if (is_down(peer.id)) return kNoLink;
   peer.dialled = network_.dial(peer.address);
+  peer.dialled_at = clock_.now();
   links_[peer.dialled].dialled = peer.id;
   return peer.dialled;
 }

@@ -60,6 +60,8 @@ class Peers {
   // Both are the earliest instant if there has been no packet.
   Instant last_heard_from(PeerId peer) const;
   Instant last_sent_to(PeerId peer) const;
+  // The earliest instant if it has never been dialled.
+  Instant last_dialled(PeerId server) const;
   size_t backlog(PeerId peer) const;
   // These two are as in Network.
   Duration time_since_transfer(PeerId peer) const;
@@ -92,6 +94,7 @@ class Peers {
     bool is_advertised = false;
     LinkId dialled = kNoLink;
     LinkId accepted = kNoLink;
+    Instant dialled_at{};
     Instant redial_at{};
     std::optional<Instant> packet_at;
     std::optional<FeatureLevel> feature_level;

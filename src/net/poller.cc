@@ -29,8 +29,16 @@ Poller::Poller()
 }
 
 bool Poller::watch(const Descriptor& socket, uint64_t tag) {
+  return control(EPOLL_CTL_ADD, socket, tag);
+}
+
+bool Poller::change_tag(const Descriptor& socket, uint64_t tag) {
+  return control(EPOLL_CTL_MOD, socket, tag);
+}
+
+bool Poller::control(int operation, const Descriptor& socket, uint64_t tag) {
   epoll_event interest{.events = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, .data = {.u64 = tag}};
-  return epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, socket.get(), &interest) == 0;
+  return epoll_ctl(epoll_.get(), operation, socket.get(), &interest) == 0;
 }
 
 std::span<const epoll_event> Poller::wait(Duration timeout) {

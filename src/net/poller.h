@@ -28,12 +28,15 @@ class Poller {
 
   // Until the socket is closed, its events carry `tag`. False if the kernel has no room.
   bool watch(const Descriptor& socket, uint64_t tag);
+  bool change_tag(const Descriptor& socket, uint64_t tag);
   // The events last until the next call. A signal may end the wait early.
   std::span<const epoll_event> wait(Duration timeout);
   // Ends the current wait, or the next. Safe in a signal handler.
   void wake();
 
  private:
+  bool control(int operation, const Descriptor& socket, uint64_t tag);
+
   Descriptor epoll_;
   Descriptor wake_event_;
   std::vector<epoll_event> events_;

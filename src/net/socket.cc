@@ -28,6 +28,14 @@ void set_option(const Descriptor& socket, int level, int option, int value) {
   setsockopt(socket.get(), level, option, &value, sizeof(value));
 }
 
+// All zero on failure.
+tcp_info info_of(const Descriptor& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 // Left alone, TCP doubles its wait at every loss, so a link would stay mute long after a cut has
 // healed. It is quicker to give the connection up and dial again.
 void tune(const Descriptor& socket, Duration silence) {
@@ -37,7 +45,7 @@ void tune(const Descriptor& socket, Duration silence) {
   constexpr std::string_view kCongestionControl = "cubic";
   setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
              kCongestionControl.size());
-  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(silence / 1ms));
+  limit_silence(socket, silence);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kIdleSecondsBeforeProbe);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kSecondsBetweenProbes);
@@ -160,6 +168,16 @@ Descriptor accept_from(const Descriptor& listener, Endpoint& from, Duration sile
   return connection;
 }
 
+void limit_silence(const Descriptor& socket, Duration silence) {
+  // A new connection takes three round trips to miss a segment, and one more to repeat it.
+  constexpr int kRoundTrips = 5;
+  const Duration round_trip = std::chrono::microseconds(info_of(socket).tcpi_rtt);
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT,
+             static_cast<int>(std::max(silence, kRoundTrips * round_trip) / 1ms));
+}
+
+bool is_connecting(const Descriptor& socket) { return info_of(socket).tcpi_state == TCP_SYN_SENT; }
+
 void reset_at_close(const Descriptor& socket) {
   const linger not_at_all{.l_onoff = 1, .l_linger = 0};
   setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &not_at_all, sizeof not_at_all);
@@ -177,12 +195,8 @@ Duration time_since_upload_moved(const Descriptor& socket) {
   constexpr int kManyBytes = 8 << 10;
   int queued = 0;
   if (ioctl(socket.get(), SIOCOUTQ, &queued) != 0 || queued < kManyBytes) return Duration::max();
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  if (getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0 ||
-      info.tcpi_unacked == 0) {
-    return Duration::max();
-  }
+  const tcp_info info = info_of(socket);
+  if (info.tcpi_unacked == 0) return Duration::max();
   return std::chrono::milliseconds(info.tcpi_last_ack_recv);
 }
 

@@ -54,6 +54,11 @@ Address local_address(const Descriptor& socket);
 Descriptor begin_connect(const Endpoint& to, Duration silence);
 Descriptor accept_from(const Descriptor& listener, Endpoint& from, Duration silence);
 
+// Changes that limit. A connection is always allowed a few of its round trips.
+void limit_silence(const Descriptor& socket, Duration silence);
+// Whether the other machine has yet to answer at all.
+bool is_connecting(const Descriptor& socket);
+
 // Closing the socket will drop what it has yet to deliver, and reset the connection.
 void reset_at_close(const Descriptor& socket);
 

@@ -21,8 +21,6 @@ constexpr size_t kReadBytes = 256 << 10;
 constexpr int kAcceptsPerTurn = 64;
 // How long to leave connections waiting when there is no room for them.
 constexpr Duration kAcceptPause = 1s;
-// How many of the oldest handshakes are compared when one must make way.
-constexpr size_t kEvictionCandidates = 32;
 // Longer than any pause before a link is dialled again.
 constexpr Duration kLateAnswerLife = 10s;
 constexpr Instant kAtOnce{};
@@ -64,6 +62,9 @@ LinkId TcpNetwork::dial(const std::string& address) {
   const LinkId link = add_link(parsed ? parsed->to_string() : address);
   Slot& slot = *find(link);
   slot.known = true;
+  if (const LinkId late = late_link_to(slot.link.peer()); find(late) != nullptr) {
+    mark_readable(late, *find(late));
+  }
   // With its port, a server's address is no dialler's host, and so has a share of its own.
   if (worker_) slot.link.use_worker(*worker_, slot.link.peer(), static_cast<uint64_t>(link));
   if (!parsed || backoff_.must_wait(slot.link.peer(), clock_.now())) {
@@ -273,21 +274,6 @@ LinkId TcpNetwork::add_link(std::string peer) {
   return link;
 }
 
-void TcpNetwork::set_deadline(LinkId link, Slot& slot) {
-  Duration extra = may_be_far_ || slot.share ? settings_.far_timeout : 0s;
-  if (settings_.tls) extra = settings_.tls_timeout;
-  slot.connecting_since = clock_.now();
-  slot.connect_by = slot.connecting_since + settings_.connect_timeout + extra;
-  const auto later =
-      std::ranges::upper_bound(handshakes_, slot.connect_by, {}, &Handshake::deadline);
-  handshakes_.insert(later, {slot.connect_by, link});
-}
-
-bool TcpNetwork::is_current(const Handshake& handshake) const {
-  const Slot* slot = find(handshake.link);
-  return slot != nullptr && !slot->link.is_connected() && slot->connect_by == handshake.deadline;
-}
-
 void TcpNetwork::note_worker_steps() {
   if (!worker_) return;
   for (const uint64_t tag : worker_->take_done()) {
@@ -296,7 +282,8 @@ void TcpNetwork::note_worker_steps() {
 }
 
 void TcpNetwork::connect(LinkId link, const std::optional<Endpoint>& endpoint) {
-  Descriptor socket = endpoint ? begin_connect(*endpoint, settings_.silence_timeout) : Descriptor();
+  const Duration silence = listener_ ? settings_.silence_timeout : settings_.late_timeout;
+  Descriptor socket = endpoint ? begin_connect(*endpoint, silence) : Descriptor();
   if (socket && settings_.resets_at_close) reset_at_close(socket);
   if (endpoint && !socket && (errno == EMFILE || errno == ENFILE)) {
     last_refusal_ = "This process has no file descriptor left to connect with; raise ulimit -n.";
@@ -375,25 +362,6 @@ void TcpNetwork::admit(Descriptor socket, const Address& from) {
   slot.link.attach_accepted(std::move(socket), settings_.tls.get());
 }
 
-// An honest dialler is done in a moment, so the oldest are the likeliest not to be one. Of those it
-// closes one that has had no answer yet, if there is one, and from the host that has the most.
-void TcpNetwork::end_an_old_handshake() {
-  std::vector<Handshake> oldest;
-  for (size_t accepted = 0; accepted < kEvictionCandidates && !handshakes_.empty();
-       handshakes_.pop_front()) {
-    if (!is_current(handshakes_.front())) continue;
-    oldest.push_back(handshakes_.front());
-    if (find(oldest.back().link)->share) accepted++;
-  }
-  handshakes_.insert(handshakes_.begin(), oldest.begin(), oldest.end());
-  std::erase_if(oldest, [&](const Handshake& handshake) { return !find(handshake.link)->share; });
-  const auto chosen = std::ranges::max_element(oldest, {}, [&](const Handshake& handshake) {
-    const Slot& slot = *find(handshake.link);
-    return std::pair(!slot.link.has_sent(), slot.share.handshakes_of_host());
-  });
-  if (chosen != oldest.end()) close(chosen->link);
-}
-
 size_t TcpNetwork::read(LinkId link, Process& process, Instant until) {
   Slot* slot = find(link);
   if (slot == nullptr) return 0;
@@ -412,6 +380,10 @@ size_t TcpNetwork::read(LinkId link, Process& process, Instant until) {
   if (!was_connected && slot->link.is_connected() && settings_.tls) {
     const Principal& holder = *principal_of(link);
     slot->owner += fmt::format(" {} {}", name_of(holder.role), holder.name);
+  }
+  if (packet && slot->is_late) {
+    slot->link.abandon("it sent a packet before it was asked anything; check that program");
+    packet.reset();
   }
   size_t packets = 0;
   for (; packet; packet = slot->link.next_packet()) {
@@ -441,11 +413,14 @@ size_t TcpNetwork::read(LinkId link, Process& process, Instant until) {
     backoff_.note_success(slot->link.peer());
     resolver_.note_connected(slot->link.peer());
     if (clock_.now() - slot->connecting_since < settings_.connect_timeout / 2) may_be_far_ = false;
-  } else if (!slot->share && !was_established && is_established(slot->link)) {
+    if (!listener_) limit_silence(slot->link.socket(), settings_.silence_timeout);
+    if (!slot->is_late) close(late_link_to(slot->link.peer()));
+  } else if (!slot->share && !slot->is_late && !was_established && is_established(slot->link)) {
     // A server has answered. The time so far may have gone on this process's other handshakes.
     set_deadline(link, *slot);
   }
   enforce_quota(*slot);
+  if (slot->is_late && slot->link.is_connected() && !more) give_to_waiting_dial(link);
   return packets;
 }
 
@@ -497,21 +472,10 @@ void TcpNetwork::mark_writable(LinkId link, Slot& slot) {
   next_flush_ = kAtOnce;
 }
 
-void TcpNetwork::expire_handshakes() {
-  for (; !handshakes_.empty(); handshakes_.pop_front()) {
-    if (!is_current(handshakes_.front())) continue;
-    if (clock_.now() < handshakes_.front().deadline) return;
-    failed_.push_back(handshakes_.front().link);
-    // A client that has a link must not be slower to give up a server that is paused.
-    const auto is_connected = [](const auto& entry) { return entry.second->link.is_connected(); };
-    may_be_far_ = may_be_far_ || (!listener_ && std::ranges::none_of(slots_, is_connected));
-  }
-}
-
 void TcpNetwork::report_closed(Process& process) {
   // The process may dial again, and fail again, while it is being told.
   for (const LinkId link : std::exchange(failed_, {})) {
-    const auto entry = slots_.extract(link);
+    auto entry = slots_.extract(link);
     if (!entry || !entry.mapped()->known) continue;
     const Link& closed = entry.mapped()->link;
     if (!closed.is_connected()) note_refusal(closed);
@@ -519,7 +483,9 @@ void TcpNetwork::report_closed(Process& process) {
     if (!closed.is_connected() && closed.has_sent() && backs_off()) {
       backoff_.note_failure(closed.peer(), clock_.now());
     }
-    process.link_closed(link, closed.is_connected());
+    const bool was_connected = closed.is_connected();
+    if (!was_connected) keep_as_late_link(std::move(entry.mapped()));
+    process.link_closed(link, was_connected);
   }
 }
 

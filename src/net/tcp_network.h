@@ -39,6 +39,9 @@ struct LinkSettings {
   Duration round_trip{};
   // The time allowed from dialling or accepting until the other side's greeting.
   Duration connect_timeout = 1s;
+  // How long a connection is kept that takes longer, in case its ends are far apart
+  // (tcp_network_handshakes.cc). With TLS it needs three round trips.
+  Duration late_timeout = 90s;
   // How long TCP may retransmit in vain. With its first wait, a dead link ends in about 2 s.
   Duration silence_timeout = 1500ms;
   // Room for a few of the largest packets.
@@ -123,6 +126,9 @@ class TcpNetwork final : public Network {
     // The process dialled it or has received from it, and so must be told when it closes.
     bool known = false;
     bool favoured = false;
+    bool has_timed_out = false;
+    // It is what is left of a dial that has timed out, and is listed in late_links_.
+    bool is_late = false;
     // Empty if it was dialled.
     Quotas::Share share;
     // Who answers for an accepted link: its host, and the holder of its certificate if it has one.
@@ -153,7 +159,16 @@ class TcpNetwork final : public Network {
 
   Slot* find(LinkId link) const;
   LinkId add_link(std::string peer);
+  Duration time_to_connect(const Slot& slot) const;
   void set_deadline(LinkId link, Slot& slot);
+  void set_deadline(LinkId link, Slot& slot, Instant deadline);
+  // For a link whose deadline has come. The result has passed too, unless it may wait longer.
+  Instant extended_deadline(const Slot& slot) const;
+  // Destroys the slot of a failed dial, unless it can be its address's late link.
+  void keep_as_late_link(std::unique_ptr<Slot> slot);
+  LinkId late_link_to(const std::string& address) const;
+  void give_to_waiting_dial(LinkId late);
+  void put_under(LinkId link, std::unique_ptr<Slot> moved);
   bool is_current(const Handshake& handshake) const;
   void note_worker_steps();
   bool backs_off() const { return settings_.tls && !listener_; }
@@ -192,6 +207,7 @@ class TcpNetwork final : public Network {
   std::vector<LinkId> reading_;
   std::vector<LinkId> writable_;
   std::vector<LinkId> failed_;
+  absl::flat_hash_map<std::string, LinkId> late_links_;
   // In the order of their deadlines.
   std::deque<Handshake> handshakes_;
   // A client's dial has timed out while it had no link at all, and none has been quick since.

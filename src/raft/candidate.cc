@@ -50,8 +50,10 @@ bool Candidate::stands_before(PeerId rival, LogPosition rivals_last) const {
 }
 
 void Candidate::receive(PeerId from, const pb::RaftMessage::VoteReply& reply) {
+  state_.silences.raise_to(reply.silences(), state_.log.membership());
   state_.silences.end(from);
   if (!reply.granted() || !state_.log.membership().is_voter(from)) return;
+  if (state_.log.lacks(from_proto(reply.committed()))) return;
   for (const auto& [nonce, closed_at] : timed_out_) {
     const Duration lateness = state_.now - closed_at;
     if (nonce == reply.nonce() && lateness < kLongestRoundTrip)

@@ -283,6 +283,30 @@ TEST_F(Demotion, CountsTheTimeWithoutALeader) {
   EXPECT_THAT(raft(A).membership().learners, ElementsAre(C));
 }
 
+TEST_F(Demotion, IsNotPutOffByAWinnerThatCouldNotCount) {
+  group[C].crash();
+  group[B].paused = true;
+  group.run_for(3s);
+  group.filter = [](PeerId from, PeerId, const pb::RaftMessage& message) {
+    return from != A || !message.has_vote_request();
+  };
+  group[B].paused = false;
+  ASSERT_TRUE(group.run_until([&] { return group.leader() == B; }));
+  group.run_for(900ms);
+  EXPECT_THAT(raft(B).membership().learners, ElementsAre(C));
+}
+
+TEST_F(Demotion, IsNotPutOffByRestarts) {
+  group[C].crash();
+  for (const PeerId id : {A, B}) {
+    group[id].crash();
+    group.start(id, Assurance::kOperator);
+  }
+  ASSERT_TRUE(group.await_leader());
+  group.run_for(900ms);
+  EXPECT_THAT(raft(A).membership().learners, ElementsAre(C));
+}
+
 TEST_F(Demotion, SparesAMemberThatOnlyTheLastLeaderCouldNotHear) {
   group.separate(A, C);
   group.run_for(10s);

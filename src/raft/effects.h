@@ -7,6 +7,7 @@
 #include "base/clock.h"
 #include "proto/raft.pb.h"
 #include "raft/membership.h"
+#include "raft/term_history.h"
 #include "raft/types.h"
 
 namespace roamtree::raft {
@@ -16,7 +17,9 @@ struct SnapshotInfo {
   // The last entry that it includes.
   LogPosition last;
   Membership membership;
+  TermHistory terms;
 
+  EntryId last_id() const { return terms.through(last).at(last.index).value_or(EntryId{}); }
   bool operator==(const SnapshotInfo&) const = default;
 };
 
@@ -28,6 +31,8 @@ struct Saved {
   // as after a crash in the middle of an installation, Raft discards them.
   Index first_index{1};
   std::vector<Entry> entries;
+  // As the last Write stated it. It counts only if the log holds that entry.
+  EntryId committed;
 };
 
 // One write to the disk, to be applied in the order of its fields, and after all earlier writes. A
@@ -41,6 +46,8 @@ struct Write {
   // from `first` on. Read them before the next call that changes the Raft.
   Index first{};
   Index end{};
+  // The last entry that is known to be committed.
+  EntryId committed;
 };
 
 struct Outgoing {

@@ -46,17 +46,26 @@ std::optional<EntryView> take_entry(std::string_view& in) {
   return entry;
 }
 
+// Two leaders of one term differ in the data of their first entries.
+bool is_in(const Log& log, LogPosition at, const EntryView& entry) {
+  return log.contains(at) && log.at(at.index).data == entry.data;
+}
+
 // Checks every entry before anything changes, so that a message is taken whole or not at all.
-bool is_well_formed(std::string_view packed, LogPosition previous, Term senders_term,
-                    const Log& log) {
+std::optional<Merged> find_refusal(std::string_view packed, LogPosition previous, Term senders_term,
+                                   const Log& log) {
+  const Merged malformed{Merged::kMalformed};
+  const LogPosition committed = log.known_committed().position;
   while (!packed.empty()) {
     const std::optional<EntryView> entry = take_entry(packed);
-    if (!entry || entry->term < previous.term || entry->term > senders_term) return false;
-    if (entry->kind == EntryKind::kMembership && !parse_membership(entry->data)) return false;
+    if (!entry || entry->term < previous.term || entry->term > senders_term) return malformed;
+    if (entry->kind == EntryKind::kMembership && !parse_membership(entry->data)) return malformed;
     previous = {entry->term, previous.index + 1};
-    if (previous.index <= log.commit() && !log.contains(previous)) return false;
+    if (previous.index <= committed.index && !is_in(log, previous, *entry)) {
+      return Merged{Merged::kMismatch, committed};
+    }
   }
-  return true;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -83,6 +92,7 @@ Index end_of_batch(const Log& log, Index previous, size_t max_bytes) {
 void pack(const Log& log, Index previous, Index through, pb::RaftMessage::Entries& message) {
   message.set_previous_term(raw(log.position(previous).term));
   message.set_previous_index(raw(previous));
+  message.set_previous_term_id(raw(log.id_of(previous).term_id));
   message.set_commit(raw(log.commit()));
   if (previous == through) return;
   RT_CHECK(!log.is_open(through));
@@ -97,13 +107,16 @@ Merged merge(const pb::RaftMessage::Entries& message, Term senders_term, Log& lo
   if (!log.contains(at)) {
     return {Merged::kMismatch, log.last_possible_match(at).value_or(log.base())};
   }
+  if (log.lacks({at, TermId{message.previous_term_id()}})) {
+    return {Merged::kMismatch, log.known_committed().position};
+  }
   std::string_view packed = message.packed();
-  if (!is_well_formed(packed, at, senders_term, log)) return {Merged::kMalformed};
+  if (const auto refusal = find_refusal(packed, at, senders_term, log)) return *refusal;
 
   while (const std::optional<EntryView> entry = take_entry(packed)) {
     at = {entry->term, at.index + 1};
     if (at.index <= log.last_index()) {
-      if (log.contains(at)) continue;
+      if (is_in(log, at, *entry)) continue;
       log.truncate_from(at.index);
     }
     log.append({entry->term, entry->kind, std::string(entry->data)});

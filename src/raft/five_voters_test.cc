@@ -1,4 +1,5 @@
 // A group of five voters, of which any two may fail at once.
+#include "base/known_issue.h"
 #include "raft/testing/story.h"
 
 namespace roamtree::raft::testing {
@@ -38,6 +39,17 @@ TEST_F(FiveVoters, RefillTwoEmptyDisksFromTheThirdCopy) {
   group.heal();
   EXPECT_TRUE(catches_up(A) && catches_up(B));
   expect_write_survives();
+}
+
+// Nobody can tell that the two did not remove a third voter, and commit something by themselves.
+TEST_F(FiveVoters, KnownIssueRefillTwoEmptyDisksOnceADemotedMemberIsBack) {
+  group.isolate(E);
+  group.run_for(5s);
+  ASSERT_THAT(raft(A).membership().learners, ElementsAre(E));
+  for (const PeerId id : {C, D}) group.restart_with(id, Saved{});
+  group.run_for(1s);
+  group.heal();
+  EXPECT_KNOWN_ISSUE("E11", group.await_leader(10s));
 }
 
 TEST_F(FiveVoters, WaitForTheThirdCopyAfterTwoDisksWentBack) {

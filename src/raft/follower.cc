@@ -33,7 +33,7 @@ void Follower::receive(PeerId from, const pb::RaftMessage::Append& append) {
   if (append.stamp() >= stamp_) {
     stamp_ = append.stamp();
     check_on(PeerId{append.suspect()});
-    state_.silences.learn(append, log.membership());
+    state_.silences.replace_by(append.silences(), log.membership());
     // One reply answers all of a turn's appends. The rejection that points furthest back says the
     // most: a leader that heard only of the later ones would make the same guess again, for ever.
     if (retry_from && retry_from_) retry_from = std::min(*retry_from, *retry_from_);
@@ -82,7 +82,10 @@ void Follower::reply(bool recovering) {
   message.set_recovering(recovering);
   message.set_disk_hangs(state_.disk_hangs);
   if (defends_suspect()) message.set_defends(raw(suspect_));
-  if (retry_from_) *message.mutable_retry_from() = to_proto(*retry_from_);
+  if (retry_from_) {
+    *message.mutable_retry_from() = to_proto(*retry_from_);
+    *message.mutable_committed() = to_proto(state_.log.known_committed());
+  }
 
   retry_from_.reset();
   reply_by_ = kNever;

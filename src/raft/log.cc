@@ -12,9 +12,17 @@ std::optional<Membership> parse_membership(std::string_view data) {
   return from_proto(message);
 }
 
-Log::Log(const SnapshotInfo& snapshot, Index first_index, std::vector<Entry> entries) {
+Log::Log(const SnapshotInfo& snapshot, Index first_index, std::vector<Entry> entries,
+         const EntryId& committed) {
   start_from(snapshot);
   if (!entries.empty()) load(first_index, std::move(entries));
+  if (holds(committed)) {
+    commit_before_start_ = committed.position.index;
+  } else if (contains(committed.position)) {
+    // The entries are of another history than the snapshot.
+    start_from(snapshot);
+    reset_ = true;
+  }
   written_ = synced_ = last_index();
 }
 
@@ -23,7 +31,8 @@ void Log::start_from(const SnapshotInfo& snapshot) {
   base_ = snapshot.last;
   slots_.clear();
   memberships_ = {{base_.index, snapshot.membership}};
-  commit_ = written_ = synced_ = base_.index;
+  terms_ = snapshot.terms.through(base_);
+  commit_ = commit_before_start_ = written_ = synced_ = base_.index;
   pending_.clear();
 }
 
@@ -68,10 +77,14 @@ size_t Log::bytes_between(Index after, Index through) const {
   return after < through ? bytes_through(through) - bytes_through(after) : 0;
 }
 
-SnapshotInfo Log::snapshot_info(Index index) const {
+const Membership& Log::membership_at(Index index) const {
   RT_CHECK(base_.index <= index && index <= commit_);
   const auto later = std::ranges::upper_bound(memberships_, index, {}, &MembershipSince::since);
-  return {position(index), std::prev(later)->membership};
+  return std::prev(later)->membership;
+}
+
+SnapshotInfo Log::snapshot_info(Index index) const {
+  return {position(index), membership_at(index), terms_.through(position(index))};
 }
 
 void Log::commit_through(Index index) {
@@ -87,6 +100,7 @@ Index Log::append(Entry entry) {
     RT_CHECK(membership.has_value());
     memberships_.push_back({index, std::move(*membership)});
   }
+  terms_.append(index, entry);
   const size_t total = bytes_through(index - 1) + sizeof(Slot) + entry.data.size();
   slots_.push_back({std::move(entry), total});
   return index;
@@ -109,6 +123,7 @@ void Log::truncate_from(Index index) {
   RT_REACHED("raft: replaced entries that were never committed");
   const Index kept = index - 1;
   slots_.resize(kept - base_.index);
+  terms_.truncate_from(index);
   while (memberships_.back().since > kept) memberships_.pop_back();
   written_ = std::min(written_, kept);
   synced_ = std::min(synced_, kept);
@@ -123,6 +138,7 @@ void Log::compact(Index through) {
   bytes_through_base_ = bytes_through(through);
   slots_.erase(slots_.begin(), slots_.begin() + static_cast<ptrdiff_t>(through - base_.index));
   base_ = new_base;
+  terms_.compact(through);
   while (memberships_.size() > 1 && memberships_[1].since <= through) {
     memberships_.erase(memberships_.begin());
   }
@@ -132,7 +148,7 @@ void Log::install(const SnapshotInfo& snapshot) {
   close_last();
   const Index index = snapshot.last.index;
   if (index <= base_.index) return;
-  if (!contains(snapshot.last)) {
+  if (!holds(snapshot.last_id())) {
     start_from(snapshot);
     reset_ = true;
     return;
@@ -151,6 +167,7 @@ void Log::fill_write(Write& write) {
   write.reset = std::exchange(reset_, false);
   write.first = written_ + 1;
   write.end = last_index() + 1;
+  write.committed = known_committed();
   written_ = last_index();
   pending_.push_back({write.id, written_});
 }

@@ -20,7 +20,8 @@ std::optional<Membership> parse_membership(std::string_view data);
 
 class Log {
  public:
-  Log(const SnapshotInfo& snapshot, Index first_index, std::vector<Entry> entries);
+  Log(const SnapshotInfo& snapshot, Index first_index, std::vector<Entry> entries,
+      const EntryId& committed = {});
 
   // The last entry that was compacted away.
   LogPosition base() const { return base_; }
@@ -33,6 +34,14 @@ class Log {
     return index == base_.index ? base_ : LogPosition{at(index).term, index};
   }
   bool contains(LogPosition wanted) const;
+  // The next three tell the histories of a fork apart (raft/term_history.h).
+  EntryId id_of(Index index) const { return terms_.at(index).value_or(EntryId{}); }
+  bool holds(const EntryId& entry) const { return contains(entry.position) && !lacks(entry); }
+  // Whether the entry is known to be neither in this log, nor among those compacted away.
+  bool lacks(const EntryId& entry) const {
+    return entry.position.index > last_index() || terms_.contradicts(entry);
+  }
+  TermHistory terms() const { return terms_.through(last()); }
   // The last place where this log could agree with one that holds `theirs`: at no higher index and
   // of no higher term. Empty if that is before the base.
   std::optional<LogPosition> last_possible_match(LogPosition theirs) const;
@@ -45,10 +54,14 @@ class Log {
     return position(std::max(memberships_.back().since, base_.index));
   }
   bool membership_is_committed() const { return memberships_.back().since <= commit_; }
+  // Both are for a committed index.
+  const Membership& membership_at(Index index) const;
   SnapshotInfo snapshot_info(Index index) const;
 
   Index commit() const { return commit_; }
   void commit_through(Index index);
+  // The last entry that this process, or an earlier one with this disk, knew to be committed.
+  EntryId known_committed() const { return id_of(std::max(commit_, commit_before_start_)); }
 
   Index append(Entry entry);
   // A leader may add to the entry that it has just appended, until the entry is closed. That must
@@ -98,7 +111,9 @@ class Log {
   std::deque<Slot> slots_;
   // Never empty: the first is the one in force at the base.
   std::vector<MembershipSince> memberships_;
+  TermHistory terms_;
   Index commit_{};
+  Index commit_before_start_{};
   bool is_last_open_ = false;
 
   Index written_{};

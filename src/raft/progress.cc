@@ -43,7 +43,9 @@ void Progress::receive(const pb::RaftMessage::AppendReply& reply, Instant stamp)
   match_ = std::max(match_, synced);
   next_ = std::max(next_, match_ + 1);
   window_from_ = std::max(window_from_, match_);
-  if (reply.has_retry_from() && echoed > rewound_at_) rewind(from_proto(reply.retry_from()), stamp);
+  if (!reply.has_retry_from() || echoed <= rewound_at_) return;
+  if (state_->tell_if_forked(id_, reply.committed(), /*leads=*/true)) return;
+  rewind(from_proto(reply.retry_from()), stamp);
 }
 
 void Progress::observe_incarnation(uint64_t incarnation, Instant stamp) {
@@ -125,7 +127,7 @@ void Progress::send(Instant stamp, bool heartbeat, PeerId suspect) {
   append.set_stamp(stamp.time_since_epoch().count());
   append.set_reply_at_once(std::exchange(wants_reply_, false));
   append.set_suspect(raw(suspect));
-  state_->silences.tell(append);
+  state_->silences.tell(*append.mutable_silences());
   sent_at_ = state_->now;
   probe_due_ = false;
 }

@@ -83,6 +83,8 @@ class Raft {
   // The command took effect if the entry committed at that index has the present term. Refused
   // during a transfer, when too much is waiting, and by a leader that is about to leave.
   std::optional<Index> propose(std::string command, EntryKind kind = EntryKind::kCommand);
+  // The same for an empty entry, which shows whose disks work.
+  std::optional<Index> propose_no_op();
   // Adds bytes to the command that `propose` has put at `index`, so that one entry can gather a
   // turn's work. Refused as a proposal is, and once the entry may have been sent, written or
   // followed by another, which is at the next `poll` at the latest.
@@ -145,6 +147,9 @@ class Raft {
   LogPosition last_position() const { return state_.log.last(); }
   // Entries up to here may be applied, at the caller's own pace. It may be ahead of the own disk.
   Index commit_index() const { return state_.log.commit(); }
+  // As in Log.
+  EntryId known_committed() const { return state_.log.known_committed(); }
+  TermHistory terms() const { return state_.log.terms(); }
   // Roughly the memory that the entries after `index` take.
   size_t bytes_after(Index index) const { return state_.log.bytes_between(index, last_index()); }
   // Describes the state after applying a committed `index`, which is at least first_index - 1.
@@ -176,6 +181,9 @@ class Raft {
   // Whether the message is from a later era. `receive` ignores it, and the caller must discard this
   // replica: what it has committed may no longer be the group's history.
   bool is_outdated_by(const pb::RaftMessage& message) const;
+  // Whether the leader lacks an entry that was committed here (raft/term_history.h). The caller
+  // must set this replica aside, and not delete it.
+  bool has_forked() const { return has_forked_; }
 
   // For when two rescues have forked (net/lineage.h). Messages of this era and earlier ones are
   // ignored from now on, and a replica of such an era does nothing until it is revived or outdated.
@@ -202,6 +210,9 @@ class Raft {
   uint64_t term_digest() const;
   // The latest in the log. It has no voters while the replica is empty.
   const Membership& membership() const { return state_.log.membership(); }
+  const Membership& committed_membership() const {
+    return state_.log.membership_at(commit_index());
+  }
   // The servers that must answer before this replica can recover. Empty if it only has to catch up.
   std::vector<PeerId> waiting_for() const;
   // Whether the replica cannot recover, because committed entries may be on no member's disk.
@@ -270,6 +281,7 @@ class Raft {
   void send_answer(const OwedAnswer& owed);
   void on_copy_request(PeerId from, const pb::RaftMessage::CopyRequest& request);
   void on_copy(const pb::RaftMessage::Copy& copy);
+  void on_forked(Term term, const pb::RaftMessage::Forked& forked);
   void send_vote(PeerId to, uint64_t nonce, bool granted);
   void send_owed_vote();
 
@@ -290,6 +302,7 @@ class Raft {
   std::optional<Instant> answers_held_since_;
   // An answer has told of hard state that is not on the disk yet.
   bool has_answered_from_memory_ = false;
+  bool has_forked_ = false;
   Instant deadline_;
 };
 

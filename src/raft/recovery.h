@@ -66,6 +66,9 @@
 // has missed a process that may have counted, and is not established. Generations would not do for
 // this: a server that starts without its volume takes one too, and the volume is then not old.
 //
+// If a majority's disks are old and none is recognised, the group does go back. term_history.h
+// tells how a replica with the forgotten history is then kept out of it.
+//
 // ---- A disk that is vouched for (Assurance) ----
 //
 // A replica whose disk is current has forgotten nothing, and could do without any answer. But the
@@ -135,6 +138,8 @@ class Recovery {
   void receive(PeerId from, const pb::RaftMessage& answer);
   // Returns whether the log may have changed.
   bool receive(const pb::RaftMessage::Copy& copy);
+  // The member with the best log lacks an entry that was committed here (raft/term_history.h).
+  void note_forked_source() { is_source_forked_ = true; }
   void poll(bool hears_leader);
   Instant deadline() const { return repeat_at_; }
 
@@ -191,6 +196,7 @@ class Recovery {
 
   // The member to copy from, if any. One request is outstanding at a time.
   PeerId source_ = kNobody;
+  bool is_source_forked_ = false;
   std::optional<uint64_t> copy_nonce_;
   Instant copy_again_at_;
 };

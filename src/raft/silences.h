@@ -1,9 +1,10 @@
 // For how long each voter has left its group's calls unanswered, whoever made them.
 //
-// A leader counts its heartbeats and tells the counts to its followers, and a candidate adds its
-// requests for votes. So the next leader carries on from there, and no change of leader puts off a
-// demotion (raft/leader.h). Only calls are counted, and no clock is read, so a pause of the
-// caller's own is not held against the voter.
+// A leader counts its heartbeats and tells the counts to its followers, a candidate adds its
+// requests for votes, and a recovering replica its questions. A vote carries the voter's counts. So
+// the next leader carries on from the highest that its quorum has, and no restart or change of
+// leader puts off a demotion (raft/leader.h). Only calls are counted, and no clock is read, so a
+// pause of the caller's own is not held against the voter.
 #pragma once
 
 #include <algorithm>
@@ -16,6 +17,8 @@ namespace roamtree::raft {
 
 class Silences {
  public:
+  using List = google::protobuf::RepeatedPtrField<pb::RaftMessage::Append::Silence>;
+
   explicit Silences(const Settings& settings) : settings_(settings) {}
 
   Duration of(PeerId voter) const {
@@ -27,19 +30,25 @@ class Silences {
   void end(PeerId voter) { lengths_.erase(voter); }
 
   // A silence of two heartbeats or less may be an answer that is on its way.
-  void tell(pb::RaftMessage::Append& append) const {
+  void tell(List& list) const {
     for (const auto& [voter, length] : lengths_) {
       if (length <= 2 * settings_.heartbeat) continue;
-      pb::RaftMessage::Append::Silence& silence = *append.add_silences();
+      pb::RaftMessage::Append::Silence& silence = *list.Add();
       silence.set_voter(raw(voter));
       silence.set_ms(std::min<Duration>(length, 1h) / 1ms);
     }
   }
-  void learn(const pb::RaftMessage::Append& append, const Membership& membership) {
+  // A leader's counts replace these, since it has called every voter just now.
+  void replace_by(const List& list, const Membership& membership) {
     lengths_.clear();
-    for (const pb::RaftMessage::Append::Silence& silence : append.silences()) {
+    raise_to(list, membership);
+  }
+  void raise_to(const List& list, const Membership& membership) {
+    for (const pb::RaftMessage::Append::Silence& silence : list) {
       const PeerId voter{silence.voter()};
-      if (membership.is_voter(voter)) lengths_[voter] = silence.ms() * 1ms;
+      if (membership.is_voter(voter)) {
+        lengths_[voter] = std::max<Duration>(of(voter), silence.ms() * 1ms);
+      }
     }
   }
   void keep_voters_of(const Membership& membership) {

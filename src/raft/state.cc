@@ -19,7 +19,7 @@ State::State(PeerId id, Saved saved, const Settings& chosen, Random& chance, Ins
     : self(id),
       settings(chosen),
       random(chance),
-      log(saved.snapshot, saved.first_index, std::move(saved.entries)),
+      log(saved.snapshot, saved.first_index, std::move(saved.entries), saved.committed),
       now(start),
       // Whatever the last incarnation promised has been forgotten.
       promised_until(start + chosen.lease),
@@ -139,6 +139,16 @@ pb::RaftMessage& State::send(PeerId to, PeerId via) {
   outgoing.message.set_term(raw(term()));
   outgoing.message.set_generation(raw(generation_));
   return outgoing.message;
+}
+
+bool State::tell_if_forked(PeerId peer, const pb::EntryId& committed, bool leads) {
+  const EntryId entry = from_proto(committed);
+  const bool only_lags = !leads && log.last() < entry.position;
+  if (only_lags || !log.lacks(entry)) return false;
+  pb::RaftMessage::Forked& forked = *send(peer).mutable_forked();
+  *forked.mutable_committed() = committed;
+  forked.set_leads(leads);
+  return true;
 }
 
 void State::request_snapshot(PeerId peer) {

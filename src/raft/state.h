@@ -86,6 +86,8 @@ class State {
   // A message of the current term, to be filled in before the next is begun. It goes by way of
   // `via`, if that is somebody.
   pb::RaftMessage& send(PeerId to, PeerId via = kNobody);
+  // Returns whether this log lacks an entry that the peer knows to be committed.
+  bool tell_if_forked(PeerId peer, const pb::EntryId& committed, bool leads);
   // Asks the caller to send the peer a snapshot, unless one is on its way or has only just ended.
   void request_snapshot(PeerId peer);
   void snapshot_ended(PeerId peer);

@@ -22,8 +22,9 @@ constexpr Index operator-(Index index, uint64_t count) { return Index{raw(index)
 constexpr uint64_t operator-(Index later, Index earlier) { return raw(later) - raw(earlier); }
 constexpr Index& operator++(Index& index) { return index = index + 1; }
 
-// Names an entry, and with it the whole log up to there. Of two logs, the one that ends at the
-// greater position is the better: the paper's "more up to date".
+// Names an entry, and with it the whole log up to there, unless the group has forked
+// (raft/term_history.h). Of two logs, the one that ends at the greater position is the better: the
+// paper's "more up to date".
 struct LogPosition {
   Term term{};
   Index index{};
@@ -35,7 +36,7 @@ struct LogPosition {
 enum class EntryKind : uint8_t {
   // A command for the state machine.
   kCommand = 0,
-  // An empty entry, which opens a leader's term or tests whether the group can commit.
+  // Opens a leader's term with a random number, or tests whether the group can commit.
   kNoOp = 1,
   // Holds a pb::Membership.
   kMembership = 2,

@@ -30,12 +30,13 @@ store::Result<Checkpoint> Checkpoint::parse(const store::Checkpoint& stored) {
   if (!parsed || blob.format() == 0 || !membership || blob.machine().empty()) {
     return store::Status{store::Status::kDamaged, "A checkpoint's description makes no sense."};
   }
-  return Checkpoint{.raft = {raft::from_proto(blob.last()), *membership},
-                    .node_totals = {stored.node_count, NodeId{blob.newest_node()}, blob.digest()},
-                    .machine = std::move(*blob.mutable_machine()),
-                    .cluster = blob.cluster(),
-                    .group = group_of(blob),
-                    .stored_bytes = stored.node_bytes};
+  return Checkpoint{
+      .raft = {raft::from_proto(blob.last()), *membership, raft::from_proto(blob.terms())},
+      .node_totals = {stored.node_count, NodeId{blob.newest_node()}, blob.digest()},
+      .machine = std::move(*blob.mutable_machine()),
+      .cluster = blob.cluster(),
+      .group = group_of(blob),
+      .stored_bytes = stored.node_bytes};
 }
 
 store::Status Checkpoint::check_owner(uint64_t own_cluster, GroupId own_group) const {
@@ -63,6 +64,7 @@ std::string Checkpoint::blob(FeatureLevel level) const {
   blob.set_format(format_for(level));
   *blob.mutable_last() = raft::to_proto(raft.last);
   *blob.mutable_membership() = raft::to_proto(raft.membership);
+  *blob.mutable_terms() = raft::to_proto(raft.terms);
   blob.set_newest_node(raw(node_totals.newest));
   blob.set_digest(node_totals.digest);
   blob.set_machine(machine);

@@ -8,6 +8,9 @@
 namespace roamtree::replica {
 namespace {
 
+// By how much the bounds shrink on a disk where the log and the stores must reuse their space.
+constexpr size_t kDivisorWithoutRoom = 16;
+
 // A store that may save its fingerprints takes about as much memory for them as this many do.
 constexpr uint64_t kNodesOfASmallStore = 1024;
 
@@ -37,6 +40,9 @@ Instant CheckpointScheduler::run(std::span<Replica* const> replicas, bool all_op
     compact_logs(replicas, now);
     for (Replica* replica : replicas) {
       entry_bytes += replica->uncheckpointed_bytes();
+      if (replica->machine().feature_level() >= kPaddedRoomFiles) {
+        context_.disk.log_files().pad_held_files();
+      }
       if (replica->machine().feature_level() >= kSavedFingerprints) {
         context_.disk.save_fingerprints();
         nodes += std::min(replica->nodes().node_count(), kNodesOfASmallStore);
@@ -98,16 +104,19 @@ void CheckpointScheduler::start_checkpoints(std::span<Replica* const> replicas, 
   const bool short_of_memory = context_.charged_dirty_bytes() > settings.max_dirty_bytes / 2 ||
                                entry_bytes > settings.max_uncheckpointed_entry_bytes / 2;
   *context_.checkpoints_can_wait = !short_of_memory && !context_.room.is_short();
+  const size_t checkpoint_bytes =
+      settings.checkpoint_bytes / (context_.room.is_short() ? kDivisorWithoutRoom : 1);
   const auto is_due = [&](const Replica& replica) {
     return short_of_memory ||
            std::max(replica.nodes().dirty_bytes(), replica.uncheckpointed_bytes()) >=
-               while_room_lasts(settings.checkpoint_bytes) ||
+               checkpoint_bytes ||
            now >= replica.checkpoint_due() || pins_log(replica);
   };
-  // The group with the most unsaved bytes goes first, except that a busy group must not keep a
-  // quiet one from freeing the log.
+  // The group with the most unsaved bytes goes first, unless some pin the log. Only the oldest pin
+  // frees any of it, and a busy group must not keep a quiet one from that.
   const auto priority = [&](const Replica& replica) {
-    return std::pair(pins_log(replica), unsaved_bytes_of(replica));
+    const uint64_t pinned = pins_log(replica) ? context_.log.bytes_since(replica.log_pin()) : 0;
+    return std::pair(pinned, unsaved_bytes_of(replica));
   };
   for (size_t running = std::ranges::count_if(replicas, is_storing_checkpoint);
        running < settings.max_concurrent_checkpoints; ++running) {
@@ -121,10 +130,8 @@ void CheckpointScheduler::start_checkpoints(std::span<Replica* const> replicas, 
   }
 }
 
-// On a disk that is short of room, the log and the stores must reuse the space that they have.
-size_t CheckpointScheduler::while_room_lasts(size_t bound) const {
-  constexpr size_t kDivisorWhenShort = 16;
-  return context_.room.is_short() ? bound / kDivisorWhenShort : bound;
+size_t CheckpointScheduler::max_log_bytes() const {
+  return context_.settings.max_log_bytes / (context_.room.is_tight() ? kDivisorWithoutRoom : 1);
 }
 
 void CheckpointScheduler::note_stall(std::span<Replica* const> replicas) {
@@ -142,8 +149,7 @@ Duration CheckpointScheduler::stall(Instant now) const {
 }
 
 bool CheckpointScheduler::pins_log(const Replica& replica, size_t slack) const {
-  return context_.log.bytes_since(replica.log_pin()) >
-         while_room_lasts(context_.settings.max_log_bytes) + slack;
+  return context_.log.bytes_since(replica.log_pin()) > max_log_bytes() + slack;
 }
 
 // An idle group's vote, and entries that cannot be applied yet, belong in no checkpoint, and on a
@@ -153,7 +159,7 @@ void CheckpointScheduler::rewrite_pinned_records(std::span<Replica* const> repli
   for (Replica* replica : replicas) {
     if (replica->log_pin() < context_.log.lost_before()) replica->rewrite_log();
   }
-  if (context_.log.size_bytes() <= while_room_lasts(context_.settings.max_log_bytes)) return;
+  if (context_.log.size_bytes() <= max_log_bytes()) return;
   // Without this slack, one group's rewrite could make another's necessary, for ever.
   size_t slack = 0;
   for (const Replica* replica : replicas) {

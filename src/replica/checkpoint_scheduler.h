@@ -26,7 +26,7 @@ class CheckpointScheduler {
   void compact_logs(std::span<Replica* const> replicas, Instant now);
   bool apply_backpressure(std::span<Replica* const> replicas, size_t entry_bytes);
   void start_checkpoints(std::span<Replica* const> replicas, size_t entry_bytes, Instant now);
-  size_t while_room_lasts(size_t bound) const;
+  size_t max_log_bytes() const;
   void note_stall(std::span<Replica* const> replicas);
   bool pins_log(const Replica& replica, size_t slack = 0) const;
   void rewrite_pinned_records(std::span<Replica* const> replicas);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace roamtree::replica {
 namespace {
@@ -29,20 +30,31 @@ void DiskRoom::measure(uint64_t dirty_bytes, uint64_t log_room_bytes, Instant no
   measure_at_ = now + kMeasureInterval;
   const bool was_within_reserve = space_.free_bytes < space_.reserve_bytes();
   space_ = disk_.space();
-  is_short_ = space_.free_bytes < space_.reserve_bytes() + dirty_bytes;
-  is_kept_for_deletes_ = space_.free_bytes < space_.reserve_bytes() / 2 + dirty_bytes;
+  log_space_ = disk_.log_space();
+  const bool was_log_short =
+      std::exchange(is_log_short_, bytes_for_log() < log_space_.reserve_bytes());
+  is_short_ = is_log_short_ || space_.free_bytes < space_.reserve_bytes() + dirty_bytes;
+  is_kept_for_deletes_ = bytes_for_log() < log_space_.reserve_bytes() / 2 ||
+                         space_.free_bytes < space_.reserve_bytes() / 2 + dirty_bytes;
+  if (is_log_short_ && !was_log_short && space_.free_bytes >= space_.reserve_bytes()) {
+    spdlog::warn("The log's disk has only {} MiB free; make room on it.",
+                 log_space_.free_bytes >> 20);
+  }
   if (was_within_reserve || space_.free_bytes >= space_.reserve_bytes()) return;
   spdlog::warn("The disk has only {} MiB free, of a reserve of {} MiB; make room on it.",
                space_.free_bytes >> 20, space_.reserve_bytes() >> 20);
 }
 
-bool DiskRoom::is_full() const {
-  return space_.free_bytes + log_room_bytes_ < kLogBytesKeptForReads;
+bool DiskRoom::is_tight() const {
+  return is_short() || spare_bytes() < segment_bytes_ ||
+         log_space_.free_bytes < log_space_.reserve_bytes() + segment_bytes_;
 }
+
+bool DiskRoom::is_full() const { return bytes_for_log() < kLogBytesKeptForReads; }
 
 bool DiskRoom::lets_rewrite(uint64_t bytes) const {
   constexpr uint64_t kShareDivisor = 8;
-  return bytes <= (space_.free_bytes + log_room_bytes_) / kShareDivisor;
+  return bytes <= bytes_for_log() / kShareDivisor;
 }
 
 bool DiskRoom::fits_copy(uint64_t bytes, bool may_use_reserve, uint64_t freed_bytes) const {

@@ -8,9 +8,12 @@
 //    beside the store that it replaces. A member that has had a vote may use two thirds of the
 //    reserve to catch up, and so may one without which its group cannot commit. If the copy fits
 //    only in place of the old one, that is given up first (control/replicas_in_the_way.h).
+//  - Once one more segment of the log would bring it down to the reserve, room is *tight*. It then
+//    keeps the log short, and deletes the files that the log can do without. So what the log holds
+//    only for speed never keeps a server short of room.
 //  - Once it is down to the reserve, it is *short* of room. It then checkpoints much sooner, so
-//    that the log and the stores reuse their space, takes back all that its stores do not use,
-//    and tells the other voters of its groups.
+//    that the stores reuse their space, takes back all that they do not use, and tells the other
+//    voters of its groups.
 //  - A leader refuses to let its group grow while every majority includes a voter that lacks room.
 //    One such voter among three stops nothing, and is left to fill up and be replaced.
 //  - Retry records take room too, even those of writes that change no row. They may use half the
@@ -21,6 +24,10 @@
 // the server is *full*, and a leader that depends on it refuses every write. The rest is for what
 // reads depend on: elections, the resolution of pinned keys, and the erasure of holds that have
 // ended.
+//
+// The log may have a file system of its own. That one alone then decides whether the server is
+// full, and either can make room tight. No data grows there, so the room that the log holds counts
+// toward its reserve.
 #pragma once
 
 #include <cstdint>
@@ -54,10 +61,12 @@ class DiskRoom {
   static constexpr Duration kRetryInterval = 100ms;
   static constexpr Duration kCheckpointRetryInterval = 1s;
 
-  explicit DiskRoom(store::Disk& disk) : disk_(disk) {}
+  DiskRoom(store::Disk& disk, uint64_t segment_bytes)
+      : disk_(disk), segment_bytes_(segment_bytes) {}
 
   // Looks at the disk, if that is due. `dirty_bytes` have yet to be written to it.
   void measure(uint64_t dirty_bytes, uint64_t log_room_bytes, Instant now);
+  bool is_tight() const;
   bool is_short() const { return is_short_ || is_full(); }
   bool is_kept_for_deletes() const { return is_kept_for_deletes_ || is_full(); }
   bool is_full() const;
@@ -77,11 +86,17 @@ class DiskRoom {
   uint64_t chunks_stored = 0;
 
  private:
+  // What the log can still write, in its own files and in new ones.
+  uint64_t bytes_for_log() const { return log_space_.free_bytes + log_room_bytes_; }
+
   store::Disk& disk_;
+  const uint64_t segment_bytes_;
   std::vector<const Claim*> claims_;
   store::Space space_;
+  store::Space log_space_;
   uint64_t log_room_bytes_ = 0;
   bool is_short_ = false;
+  bool is_log_short_ = false;
   bool is_kept_for_deletes_ = false;
   Instant measure_at_{};
 };

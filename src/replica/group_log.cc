@@ -111,6 +111,7 @@ store::Status ReplayedLog::add(store::LogPosition position, std::string_view byt
     if (owner.cluster != 0 && owner.cluster != record.cluster()) restart_after({});
     owner = {record.cluster(), PeerId{record.server()}};
   }
+  if (!record.identity().empty()) identity = record.identity();
   hard_state.term = raft::Term{record.term()};
   hard_state.voted_for = PeerId{record.voted_for()};
   hard_state.established = record.established();
@@ -122,7 +123,9 @@ store::Status ReplayedLog::add(store::LogPosition position, std::string_view byt
   if (record.reset()) {
     restart_after({});
     stranded.clear();
+    committed = {};
   }
+  if (record.has_committed()) committed = raft::from_proto(record.committed());
   stranded.insert(stranded.end(), record.stranded().begin(), record.stranded().end());
   // Keeps a replay's memory to what the server held when it ran.
   drop_through(checkpointed);
@@ -202,6 +205,7 @@ std::string ReplayedLog::encode() const {
   record.set_established(hard_state.established);
   record.set_cluster(owner.cluster);
   record.set_checkpointed(raw(checkpointed));
+  *record.mutable_committed() = raft::to_proto(committed);
   for (const raft::Entry& entry : entries) add_entry(entry, record);
   for (const std::string& bytes : stranded) record.add_stranded(bytes);
   return serialize(record);
@@ -241,7 +245,8 @@ raft::Saved ReplayedLog::take_after(const raft::SnapshotInfo& checkpoint) {
   return {hard_state,
           checkpoint,
           checkpointed + 1,
-          {std::move_iterator(entries.begin()), std::move_iterator(entries.end())}};
+          {std::move_iterator(entries.begin()), std::move_iterator(entries.end())},
+          committed};
 }
 
 bool ReplayedLog::holds(raft::LogPosition position) const {
@@ -273,12 +278,22 @@ store::LogPosition GroupLog::forget(store::Log& log, const LogOwner& owner, Grou
   return log.append(group, serialize(record));
 }
 
+std::string GroupLog::record_of_identity(const LogOwner& owner, const std::string& identity) {
+  pb::LogRecord record;
+  record.set_format(kFormat);
+  record.set_cluster(owner.cluster);
+  record.set_server(raw(owner.server));
+  record.set_identity(identity);
+  return serialize(record);
+}
+
 GroupLog::GroupLog(store::Log& log, const LogOwner& owner, GroupId group, ReplayedLog replayed)
     : log_(log),
       owner_(owner),
       group_(group),
       hard_state_(std::move(replayed.hard_state)),
       checkpointed_(replayed.checkpointed),
+      committed_(replayed.committed),
       locations_(std::move(replayed.locations)) {
   // This first record makes durable any damage that the start has found.
   append();
@@ -289,6 +304,7 @@ void GroupLog::write(const raft::Write& write, const raft::Raft& raft) {
     hard_state_ = *write.hard_state;
     restate_generations_ = true;
   }
+  committed_ = write.committed;
   if (write.reset) locations_.clear();
   record_.set_reset(write.reset);
   set_entries(write.first, write.end, raft);
@@ -341,6 +357,7 @@ void GroupLog::append() {
   record_.set_voted_for(raw(hard_state_.voted_for));
   record_.set_established(hard_state_.established);
   record_.set_checkpointed(raw(checkpointed_));
+  *record_.mutable_committed() = raft::to_proto(committed_);
   record_.set_cluster(owner_.cluster);
   record_.set_server(raw(owner_.server));
   if (std::exchange(restate_generations_, false)) {

@@ -97,12 +97,16 @@ struct ReplayedLog {
   LogOwner owner;
   // The index of the node store's checkpoint when the last record was written.
   raft::Index checkpointed{};
+  // The last entry that was known to be committed.
+  raft::EntryId committed;
   raft::LogPosition before_entries;
   std::deque<raft::Entry> entries;
   EntryLocations locations;
   // Records whose entries lie beyond a gap. Raft cannot use them, but a rescue may, if another
   // server's copy fills the gap.
   std::vector<std::string> stranded;
+  // As in Host::log_identity.
+  std::string identity;
 
  private:
   bool holds(raft::LogPosition position) const;
@@ -115,6 +119,9 @@ class GroupLog {
  public:
   // Appends a record that voids all earlier records of the group.
   static store::LogPosition forget(store::Log& log, const LogOwner& owner, GroupId group);
+
+  // A record that holds nothing else. To an older program it is that of a deleted replica.
+  static std::string record_of_identity(const LogOwner& owner, const std::string& identity);
 
   // Carries on from a replay, after its `take_after`.
   GroupLog(store::Log& log, const LogOwner& owner, GroupId group, ReplayedLog replayed);
@@ -149,6 +156,7 @@ class GroupLog {
   const GroupId group_;
   raft::HardState hard_state_;
   raft::Index checkpointed_;
+  raft::EntryId committed_;
   EntryLocations locations_;
   store::LogPosition latest_{};
   // The last record that stated the generations, and whether the next one must.

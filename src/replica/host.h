@@ -41,6 +41,9 @@ class Host {
   Host(const Host&) = delete;
   Host& operator=(const Host&) = delete;
 
+  // Call it before the first turn.
+  void set_guard(CopyGuard& guard) { context_.guard = &guard; }
+
   // Returns null if this server has no replica of the group, or is still opening it.
   Replica* find(GroupId group) const;
   // The open replicas, in order of group. `apply` and `destroy` change the list.
@@ -58,6 +61,16 @@ class Host {
   // The checkpoint of a replica that waits for the server to learn its cluster. Null unless the log
   // shows that it is this server's own.
   const Checkpoint* own_checkpoint_of(GroupId group) const;
+  // Before any is open: whether each has been read, and is of the identity's cluster, and of a
+  // group and an era that the identity knows of.
+  bool is_explained_by(const pb::Identity& identity) const;
+  // Keeps a copy of the server's identity in the log, ahead of all that is logged from now on.
+  void log_identity(const pb::Identity& identity);
+  // Before any is open: the last such copy that the start has found, serialized, or "".
+  std::string logged_identity() const;
+  // Whether the log, at the start, showed that this server's replica had been established and had
+  // not been given up. No store that was only copied here has such records.
+  bool was_logged_as_member(GroupId group) const;
 
   // Creates an empty replica of the group, unless one exists. Either way, gives the replica its
   // raft::Hint: which `members` to ask, and whether it may found the group if they all turn out to
@@ -177,6 +190,7 @@ class Host {
   std::map<GroupId, Slot> slots_;
   // What the log said at the start of the groups that had no store.
   std::map<GroupId, ReplayedLog> vanished_;
+  std::map<GroupId, LogOwner> logged_members_;
   Instant retry_at_ = Instant::min();
   bool had_head_start_ = false;
   Duration sync_interval_{};

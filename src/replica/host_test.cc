@@ -34,13 +34,13 @@ class HostTest : public ::testing::Test {
     return cluster.host(server).find(kGroup)->status().established;
   }
   raft::Role role_of(size_t server) { return cluster.replica(server, kGroup)->status().role; }
-  bool steers_to(const std::vector<size_t>& servers) {
+  bool steers_to(const std::vector<size_t>& servers, AreApart are_apart = all_are_apart) {
     const std::vector<PeerId> wanted = cluster.ids(servers);
     return cluster.run_until([&] {
       const auto leader = cluster.leader(kGroup);
       if (!leader) return false;
       cluster.propose(kGroup);
-      cluster.host(*leader).find(kGroup)->reconfigure(wanted);
+      cluster.host(*leader).find(kGroup)->reconfigure(wanted, are_apart);
       const Status status = cluster.replica(*leader, kGroup)->status();
       EXPECT_GE(status.membership.voters.size(), 3);
       return status.settled && std::ranges::is_permutation(status.membership.everybody(), wanted) &&
@@ -177,14 +177,16 @@ TEST_F(HostTest, AReplicaFoundDamagedWhileItIsBehindDoesNotWaitForFormerMembers)
   cluster.settings.tail_bytes = 1 << 20;
   cluster.settings.raft.max_append_bytes = cluster.settings.raft.max_in_flight_bytes = 2000;
   begin();
-  // Server 0 must answer while it falls behind, or server 2 would be kept in its place.
   cluster.disk(0).hung = true;
   ASSERT_TRUE(cluster.host(0).find(kGroup)->transfer_leadership(cluster.id(1)));
   ASSERT_TRUE(cluster.run_until([&] { return cluster.leader(kGroup) == 1; }));
   ASSERT_TRUE(cluster.write(kGroup, 1000));
   const std::vector<size_t> members = {0, 1, 3};
   cluster.host(3).create(kGroup, cluster.ids(members), false);
-  ASSERT_TRUE(steers_to(members));
+  // Servers 2 and 3 share a machine, or server 2 would be kept in the place of server 0.
+  ASSERT_TRUE(steers_to(members, [&](PeerId one, PeerId other) {
+    return !std::ranges::is_permutation(std::vector{one, other}, cluster.ids({2, 3}));
+  }));
   cluster.host(2).destroy(kGroup);
 
   const auto restart = [&](size_t server) {
@@ -332,6 +334,52 @@ TEST_F(HostTest, ANewReplicaSeesNothingOfADestroyedOneWhereverThePowerIsCut) {
     EXPECT_THAT(cluster.replica(0, kGroup)->members(), ElementsAre());
     cluster.kill(0);
   }
+}
+
+TEST_F(HostTest, AnIdleLogGivesItsRoomBackBeforeTheServerIsShortOfIt) {
+  cluster.settings.max_log_bytes = 2 << 20;
+  begin();
+  cluster.found(kOtherGroup, kThree);
+  ASSERT_TRUE(cluster.run_until([&] {
+    cluster.propose(kGroup);
+    return cluster.host(0).log().size_bytes() > 1 << 20;
+  }));
+  cluster.run_for(1s);
+  const store::Drive& drive = cluster.drive(0);
+  ASSERT_GT(drive.log.size(), 16);
+
+  // Half a segment is left beyond the reserve. The simulated log takes none of this room.
+  uint64_t bytes = cluster.settings.log.max_segment_bytes / 2;
+  for (const auto& [group, store] : drive.stores) bytes += store.checkpoint.node_bytes;
+  cluster.disk(0).capacity_bytes = bytes * 10 / 9;
+  cluster.run_for(5s);
+  // A sixteenth of `max_log_bytes` lies in three files at most. One is spare, and one is free.
+  EXPECT_LE(drive.log.size(), 5);
+
+  cluster.cut_power(0);
+  cluster.start(0);
+  EXPECT_TRUE(cluster.converges(kGroup, kThree) && cluster.converges(kOtherGroup, kThree));
+}
+
+// The bound is so low that the busy group is always beyond it too.
+TEST_F(HostTest, ABusyGroupDoesNotKeepAQuietOneFromFreeingTheLog) {
+  cluster.settings.max_log_bytes = 1;
+  cluster.settings.max_concurrent_checkpoints = 1;
+  begin();
+  cluster.found(kOtherGroup, kThree);
+  cluster.disk(0).min_latency = cluster.disk(0).max_latency = 5ms;
+  const auto stay_busy = [&] {
+    for (int count = 0; count < 100; ++count) {
+      cluster.propose(kGroup, 1000);
+      cluster.run_for(2ms);
+    }
+  };
+  stay_busy();
+  ASSERT_TRUE(cluster.propose(kOtherGroup));
+  stay_busy();
+  const store::LogPosition after_quiet_entry = cluster.host(0).log().end();
+  for (int round = 0; round < 5; ++round) stay_busy();
+  EXPECT_GT(cluster.host(0).log().released(), after_quiet_entry);
 }
 
 TEST_F(HostTest, AnIdleGroupDoesNotPinTheLogAndKeepsItsTerm) {

@@ -27,6 +27,8 @@ QuarantinedData QuarantinedData::read(std::unique_ptr<store::DamagedStore> store
 
   data.store->note = {};
   data.end = std::max(log.furthest(), data.checkpoint.raft.last);
+  data.known_committed =
+      std::ranges::max(log.committed, data.checkpoint.raft.last_id(), {}, &raft::EntryId::position);
   data.runs = log.runs();
   data.end_is_sure = log.hard_state.established && data.end.index >= log.checkpointed;
   data.entries = log.take_after(data.checkpoint.raft).entries;
@@ -124,6 +126,7 @@ void QuarantinedReplicas::read(store::QuarantineId id) {
     *found = {found->serial, /*is_read=*/true, data.end,       data.checkpoint.raft.last.index,
               must_be_kept,  data.end_is_sure, data.is_foreign};
     found->disk_bytes = data.store->disk_bytes;
+    found->known_committed = data.known_committed;
     return data.store->status;
   };
   quarantine_.run(id.group, std::move(work), lifetime_.guard([this, id, found](const auto& status) {
@@ -134,15 +137,20 @@ void QuarantinedReplicas::read(store::QuarantineId id) {
   }));
 }
 
-void QuarantinedReplicas::release_replaced(GroupId group, raft::LogPosition end) {
+void QuarantinedReplicas::release_replaced(GroupId group, raft::LogPosition end,
+                                           const raft::TermHistory& terms, CopyGuard* guard) {
   for (store::QuarantineId id{group, 0}; id.slot < store::Quarantine::kSlots; ++id.slot) {
     const auto found = copies_.find(id);
     if (found == copies_.end()) continue;
     const Copy& copy = found->second;
     const bool is_replaced = !copy.must_be_kept && end >= copy.end && end.index >= copy.end.index &&
-                             era_of(raw(end.term)) == era_of(raw(copy.end.term));
-    if (is_replaced) RT_REACHED("replica: a damaged replica was deleted once it was replaced");
-    remove(id, is_replaced ? Fate::kDelete : Fate::kLeaveToOperator);
+                             era_of(raw(end.term)) == era_of(raw(copy.end.term)) &&
+                             !terms.contradicts(copy.known_committed);
+    std::optional<Fate> fate = is_replaced ? Fate::kDelete : Fate::kLeaveToOperator;
+    if (is_replaced && guard != nullptr) fate = guard->fate_of(id);
+    RT_REACHED_IF("replica: a damaged replica was deleted once it was replaced",
+                  fate == Fate::kDelete);
+    if (fate) remove(id, *fate);
   }
 }
 

@@ -5,10 +5,10 @@
 // log reached (raft::Start), and begins in its era. If the group cannot fill a replacement,
 // `roamtree rescue` salvages the quarantined replicas.
 //
-// A quarantined replica is deleted only when the same group, in the same era, has refilled this
-// server's replica at least as far, or when the replacement needs its room and a sound majority has
-// all of it (control/replicas_in_the_way.h). If it is released for any other reason, its files are
-// left for the operator.
+// A quarantined replica is deleted only when the same group, in the same era and history, has
+// refilled this server's replica at least as far, or when the replacement needs its room and a
+// sound majority has all of it (control/replicas_in_the_way.h). If it is released for any other
+// reason, its files are left for the operator.
 #pragma once
 
 #include <map>
@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "replica/checkpoint.h"
+#include "replica/copy_guard.h"
 #include "replica/error_handler.h"
 #include "replica/group_log.h"
 #include "store/lifetime.h"
@@ -47,6 +48,8 @@ struct QuarantinedData {
   bool end_is_sure = false;
   // The store belongs to another group or cluster.
   bool is_foreign = false;
+  // The last entry that the replica knew to be committed.
+  raft::EntryId known_committed;
 };
 
 class QuarantinedReplicas {
@@ -65,6 +68,7 @@ class QuarantinedReplicas {
     bool end_is_sure = false;
     bool is_foreign = false;
     uint64_t disk_bytes = 0;
+    raft::EntryId known_committed;
   };
 
   // Lists what is on the disk, which blocks.
@@ -79,7 +83,9 @@ class QuarantinedReplicas {
   // Like `add`, for entries alone. The group's store, if there is one, stays where it is.
   void add_entries(GroupId group, const ReplayedLog& log);
   // Releases the group's copies because the server's replica has caught up. Its log ends at `end`.
-  void release_replaced(GroupId group, raft::LogPosition end);
+  // `guard`, unless it is null, has the last word on each deletion.
+  void release_replaced(GroupId group, raft::LogPosition end, const raft::TermHistory& terms,
+                        CopyGuard* guard);
   // Releases the group's copies because the server no longer has a replica of the group.
   void release_unwanted(GroupId group);
   // Deletes a copy, all of which is known to be safe elsewhere.

@@ -1,11 +1,16 @@
 #include "replica/reconfiguration.h"
 
 #include <algorithm>
+#include <tuple>
+#include <utility>
 
 #include "base/probes.h"
 
 namespace roamtree::replica {
 namespace {
+
+// A change that has stood still for this long needs a new trial.
+constexpr Duration kTrialLife = 1s;
 
 bool contains(std::span<const PeerId> peers, PeerId peer) {
   return std::ranges::find(peers, peer) != peers.end();
@@ -29,8 +34,9 @@ PeerId predecessor_of(PeerId learner, const Goal& goal, const raft::Membership& 
 }
 
 // Three voters in three domains survive the loss of any, and four do not. So the fourth waits until
-// the fifth can follow at once, unless that one is silent.
-bool awaits_a_fifth(PeerId learner, const Goal& goal, const raft::Raft& raft, Instant now) {
+// the fifth can follow at once, and both have stored the trial entry. A fifth that was demoted, and
+// is still silent, is not waited for: that group has had five voters already.
+bool awaits_a_fifth(PeerId learner, const Goal& goal, raft::Raft& raft, Trial& trial, Instant now) {
   const raft::Membership& membership = raft.membership();
   const auto neighbours_of = [&](PeerId one) {
     return std::ranges::count_if(membership.voters, [&](PeerId other) {
@@ -41,15 +47,20 @@ bool awaits_a_fifth(PeerId learner, const Goal& goal, const raft::Raft& raft, In
       std::ranges::any_of(membership.voters, neighbours_of)) {
     return false;
   }
-  return std::ranges::any_of(raft.members(now), [&](const raft::MemberStatus& other) {
-    return membership.is_learner(other.id) && contains(goal.voters, other.id) && other.live &&
-           !other.keeps_up;
+  std::vector<raft::MemberStatus> newcomers = raft.members(now);
+  std::erase_if(newcomers, [&](const raft::MemberStatus& each) {
+    return !membership.is_learner(each.id) || !contains(goal.voters, each.id) ||
+           (membership.is_demoted(each.id) && !each.live);
   });
+  if (!std::ranges::all_of(newcomers, &raft::MemberStatus::keeps_up)) return true;
+  const std::optional<raft::Index> entry = trial.entry(goal, raft, now);
+  return std::ranges::any_of(
+      newcomers, [&](const raft::MemberStatus& each) { return !entry || each.match < *entry; });
 }
 
 // Takes the next step by which `learner` gets the vote of `predecessor`.
-bool succeed(PeerId predecessor, PeerId learner, const Goal& goal, raft::Raft& raft, Instant now,
-             TransferLeadership transfer) {
+bool succeed(PeerId predecessor, PeerId learner, const Goal& goal, raft::Raft& raft, Trial& trial,
+             Instant now, TransferLeadership transfer) {
   const raft::Membership& membership = raft.membership();
   const std::vector<raft::MemberStatus> members = raft.members(now);
   const auto successor = std::ranges::find(members, learner, &raft::MemberStatus::id);
@@ -69,10 +80,11 @@ bool succeed(PeerId predecessor, PeerId learner, const Goal& goal, raft::Raft& r
     std::ranges::stable_partition(others, [&](PeerId peer) { return contains(goal.voters, peer); });
     return std::ranges::any_of(others, transfer);
   }
-  return raft.replace(predecessor, learner, now);
+  const std::optional<raft::Index> entry = trial.entry(goal, raft, now);
+  return entry && successor->match >= *entry && raft.replace(predecessor, learner, now);
 }
 
-bool promote_a_learner(const Goal& goal, raft::Raft& raft, Instant now,
+bool promote_a_learner(const Goal& goal, raft::Raft& raft, Trial& trial, Instant now,
                        TransferLeadership transfer) {
   const raft::Membership& membership = raft.membership();
   // The leader's own successor comes last, or two leaders could hand the group back and forth.
@@ -81,9 +93,10 @@ bool promote_a_learner(const Goal& goal, raft::Raft& raft, Instant now,
       if (!membership.is_learner(learner)) continue;
       const PeerId predecessor = predecessor_of(learner, goal, membership);
       if ((predecessor == raft.leader()) != succeeds_leader) continue;
-      if (predecessor == kNobody && awaits_a_fifth(learner, goal, raft, now)) continue;
-      if (predecessor == kNobody ? raft.promote(learner, now)
-                                 : succeed(predecessor, learner, goal, raft, now, transfer)) {
+      if (predecessor == kNobody && awaits_a_fifth(learner, goal, raft, trial, now)) continue;
+      if (predecessor == kNobody
+              ? raft.promote(learner, now)
+              : succeed(predecessor, learner, goal, raft, trial, now, transfer)) {
         return true;
       }
     }
@@ -105,26 +118,46 @@ bool add_or_remove_a_learner(std::span<const PeerId> wanted, raft::Raft& raft) {
   return false;
 }
 
-void remove_a_voter(std::span<const PeerId> wanted, raft::Raft& raft, Instant now,
+// Whether all the wanted voters that seem to work have stored the trial entry, and enough others
+// than `leaver` to make up their number.
+bool can_do_without(PeerId leaver, std::vector<raft::MemberStatus> voters, const Goal& goal,
+                    raft::Raft& raft, Trial& trial, Instant now) {
+  std::erase_if(voters, [&](const auto& each) { return each.id == leaver || !each.is_working; });
+  if (voters.size() < goal.voters.size()) return false;
+  const std::optional<raft::Index> entry = trial.entry(goal, raft, now);
+  if (!entry) return false;
+  size_t proven = 0;
+  for (const raft::MemberStatus& voter : voters) {
+    if (voter.match < *entry && contains(goal.voters, voter.id)) return false;
+    if (voter.match >= *entry) proven++;
+  }
+  return proven >= goal.voters.size();
+}
+
+void remove_a_voter(const Goal& goal, raft::Raft& raft, Trial& trial, Instant now,
                     TransferLeadership transfer) {
   std::vector<raft::MemberStatus> voters = raft.members(now);
   std::erase_if(voters, [&](const auto& each) { return !raft.membership().is_voter(each.id); });
-  // Voters that are not up to date are removed first.
-  std::ranges::stable_partition(voters, [](const auto& each) { return !each.up_to_date; });
-  const size_t healthy = std::ranges::count_if(voters, &raft::MemberStatus::up_to_date);
-  const size_t quorum_afterwards = (voters.size() - 1) / 2 + 1;
+  const auto merit_of = [&](const raft::MemberStatus& voter) {
+    const bool is_last_of_its_domain = std::ranges::none_of(voters, [&](const auto& other) {
+      return other.id != voter.id && other.is_working && !goal.are_apart(other.id, voter.id);
+    });
+    return std::tuple(contains(goal.voters, voter.id), voter.is_working, voter.up_to_date,
+                      is_last_of_its_domain, voter.id == raft.leader());
+  };
+  const raft::MemberStatus leaver = std::ranges::min(voters, {}, merit_of);
   const size_t working = std::ranges::count_if(voters, &raft::MemberStatus::is_working);
+  const bool costs_the_quorum = !leaver.is_working && working < raft.membership().quorum();
+  if (!costs_the_quorum && !can_do_without(leaver.id, voters, goal, raft, trial, now)) return;
 
-  for (const raft::MemberStatus& voter : voters) {
-    if (contains(wanted, voter.id) || voter.id == raft.leader()) continue;
-    // The planner chose whom to keep by older news. This voter stands in for one that has failed.
-    if (voter.is_working && working <= wanted.size()) continue;
-    if (healthy - (voter.up_to_date ? 1 : 0) >= quorum_afterwards) raft.remove(voter.id);
+  if (leaver.id != raft.leader()) {
+    const size_t healthy = std::ranges::count_if(voters, &raft::MemberStatus::up_to_date);
+    const size_t quorum_afterwards = (voters.size() - 1) / 2 + 1;
+    if (healthy - (leaver.up_to_date ? 1 : 0) >= quorum_afterwards) raft.remove(leaver.id);
     return;
   }
-  if (contains(wanted, raft.leader()) || working <= wanted.size()) return;
-  // Only the leader remains to be removed. It transfers leadership, and its successor removes it.
-  for (const PeerId successor : wanted) {
+  // The leader transfers leadership, and its successor removes it.
+  for (const PeerId successor : goal.voters) {
     const auto voter = std::ranges::find(voters, successor, &raft::MemberStatus::id);
     if (voter != voters.end() && voter->up_to_date && transfer(successor)) {
       RT_REACHED("replica: a leader handed over in order to leave");
@@ -133,14 +166,53 @@ void remove_a_voter(std::span<const PeerId> wanted, raft::Raft& raft, Instant no
   }
 }
 
+// A group can still come to four voters with no fifth in sight: the fourth stands in for a demoted
+// voter, which then returns, or the fifth fails between the two promotions. If three of the four
+// are in three domains, the other becomes a learner again, and awaits the fifth.
+void take_back_a_fourth_vote(const Goal& goal, raft::Raft& raft, Trial& trial, Instant now,
+                             TransferLeadership transfer) {
+  const raft::Membership& membership = raft.membership();
+  if (membership.voters.size() != 4 || goal.voters.size() != 5 || !membership.demoted.empty())
+    return;
+  std::vector<PeerId> kept{raft.leader()};
+  for (const raft::MemberStatus& member : raft.members(now)) {
+    if (!contains(goal.voters, member.id)) return;
+    if (!membership.is_voter(member.id)) {
+      if (member.keeps_up || member.is_working) return;
+      continue;
+    }
+    if (!member.is_working) return;
+    const auto is_apart = [&](PeerId other) {
+      return other != member.id && goal.are_apart(other, member.id);
+    };
+    if (std::ranges::all_of(kept, is_apart)) kept.push_back(member.id);
+  }
+  if (kept.size() == 3) remove_a_voter({kept, goal.are_apart}, raft, trial, now, transfer);
+}
+
 }  // namespace
 
-void take_step_towards(const Goal& goal, raft::Raft& raft, Instant now,
+std::optional<raft::Index> Trial::entry(const Goal& goal, raft::Raft& raft, Instant now) {
+  const bool is_recent = now - std::exchange(asked_at_, now) < kTrialLife;
+  if (!entry_ || !is_recent || term_ != raft.term() || !std::ranges::equal(voters_, goal.voters)) {
+    entry_ = raft.propose_no_op();
+    term_ = raft.term();
+    voters_.assign(goal.voters.begin(), goal.voters.end());
+  }
+  return entry_;
+}
+
+void take_step_towards(const Goal& goal, raft::Raft& raft, Trial& trial, Instant now,
                        TransferLeadership transfer) {
   const std::span<const PeerId> wanted = goal.voters;
   if (wanted.empty() || !raft.membership_is_settled() || raft.is_transferring()) return;
-  if (add_or_remove_a_learner(wanted, raft) || promote_a_learner(goal, raft, now, transfer)) return;
-  if (raft.membership().voters.size() > wanted.size()) remove_a_voter(wanted, raft, now, transfer);
+  if (add_or_remove_a_learner(wanted, raft)) return;
+  if (promote_a_learner(goal, raft, trial, now, transfer)) return;
+  if (raft.membership().voters.size() > wanted.size()) {
+    remove_a_voter(goal, raft, trial, now, transfer);
+  } else {
+    take_back_a_fourth_vote(goal, raft, trial, now, transfer);
+  }
 }
 
 }  // namespace roamtree::replica

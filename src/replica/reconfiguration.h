@@ -4,6 +4,10 @@
 // never has fewer copies than it began with or is meant to have. Only copies that work are counted:
 // a voter that is to leave stays for as long as it stands in for one that is silent or stalled.
 //
+// A disk that has just hung looks like one that has nothing to do. So before a voter is given up,
+// the leader logs a *trial entry*, and those that take its place must have stored it. A leaver that
+// has failed itself is left to be demoted (raft/leader.h), unless it costs the group its quorum.
+//
 // No step gives a failure domain more votes than it is to have: one of three, or two of five. So
 // every quorum spans two domains, and the loss of one leaves a quorum, except for the moment in
 // which a group passes from three voters to five, or back. A demoted member counts as a voter here,
@@ -12,7 +16,9 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <optional>
 #include <span>
+#include <vector>
 
 #include "raft/raft.h"
 
@@ -30,8 +36,22 @@ struct Goal {
   AreApart are_apart;
 };
 
+// The trial entry of the change that is under way.
+class Trial {
+ public:
+  // Returns the entry's index, or nothing if the log takes no entry. A new one is logged unless the
+  // last was asked for a moment ago, in the same term and for the same voters.
+  std::optional<raft::Index> entry(const Goal& goal, raft::Raft& raft, Instant now);
+
+ private:
+  std::optional<raft::Index> entry_;
+  raft::Term term_{};
+  std::vector<PeerId> voters_;
+  Instant asked_at_{};
+};
+
 // Does nothing unless `raft` leads and its last change is complete.
-void take_step_towards(const Goal& goal, raft::Raft& raft, Instant now,
+void take_step_towards(const Goal& goal, raft::Raft& raft, Trial& trial, Instant now,
                        TransferLeadership transfer);
 
 }  // namespace roamtree::replica

@@ -17,6 +17,7 @@ struct SnapshotSettings {
   size_t window_chunks = 4;
   // The rate at which one server sends nodes, in all its snapshots together. A group of 200 MB
   // takes four seconds. A snapshot without which its group cannot commit does not count.
+  // Faster writes raise it (replica/snapshot_rate.h).
   size_t bytes_per_s = 48 << 20;
   // No chunk joins a link that has this much waiting.
   size_t max_backlog_bytes = 256 << 10;

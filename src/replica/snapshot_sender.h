@@ -54,9 +54,7 @@ class SnapshotSender {
   // Nodes that have been read from the store, and are waiting for the rate limit.
   struct Nodes {
     std::string bytes;
-    Instant due{};
-    // The time that they have reserved with the rate limiter.
-    Duration reserved{};
+    SnapshotRate::Reservation reservation;
   };
 
   struct PendingChunk {
@@ -69,6 +67,7 @@ class SnapshotSender {
   void open_store(Instant now);
   bool succeeded(const store::Status& status);
   void resend_if_lost(const pb::SnapshotAck& ack);
+  Instant nodes_due() const;
   size_t waiting_entry_bytes() const;
   void fill_window(Instant now);
   // Adds a chunk that holds the waiting entries, and no nodes.

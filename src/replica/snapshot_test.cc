@@ -240,6 +240,13 @@ TEST_F(SnapshotTest, CarriesOnAfterACutLink) {
   EXPECT_EQ(given_up.times(), 0);
 }
 
+// At its rate alone the copy would take 100 s.
+TEST_F(SnapshotTest, ALongRepairKeepsPaceWithTheWrites) {
+  cluster.settings.snapshot.bytes_per_s = 10'000;
+  found_and_wipe();
+  EXPECT_TRUE(repairs_under_writes(100'000, 30s));
+}
+
 TEST_F(SnapshotTest, CarriesOnFromASenderThatNoLongerLeads) {
   cluster.settings.snapshot.bytes_per_s = 100'000;
   found_and_wipe();
@@ -257,6 +264,17 @@ TEST_F(SnapshotTest, ASenderThatHearsNothingSoonGivesWayToAnother) {
   cluster.cuts = {{kWiped, 0}};
   ASSERT_TRUE(cluster.host(0).find(kGroup)->transfer_leadership(cluster.id(1)));
   EXPECT_TRUE(cluster.run_until([&] { return installed.times() > 0; }, 10s));
+}
+
+TEST_F(SnapshotTest, SoDoesOneThatCannotReadItsStoreThoughItKeepsItsTransferAlive) {
+  cluster.settings.snapshot.bytes_per_s = 500'000;
+  found_and_wipe();
+  ASSERT_FALSE(repairs_under_writes(2000, 1s));
+  ASSERT_TRUE(cluster.host(0).find(kGroup)->transfer_leadership(cluster.id(1)));
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.leader(kGroup) == 1; }));
+  cluster.disk(0).hung = true;
+  EXPECT_TRUE(cluster.run_until([&] { return installed.times() > 0; }, 15s));
+  EXPECT_EQ(given_up.times(), 1);
 }
 
 TEST_F(SnapshotTest, IsGivenUpWhileWritesOutrunTheLinkAndFinishesOnceTheyDoNot) {

@@ -40,6 +40,8 @@ class Snapshots {
 
   // Whether a whole snapshot has arrived, and is still ahead of this replica.
   bool can_install() const;
+  // If so: its machine's state, or "" if that is damaged.
+  const std::string& received_state() const { return receiver_->state(); }
   // Until `done`, the store may hold either state: do not read it, and do not write to it. Call
   // `installed` or `stop_receiving` once the outcome has been dealt with.
   void install(Instant now, store::Done<store::Result<store::Checkpoint>> done);

@@ -21,9 +21,17 @@ void WriteThrottle::update(Instant now) {
   if (!has_limits_ && now < update_at_) return;
   update_at_ = now + context_.settings.housekeeping_interval;
   has_limits_ = false;
-  std::erase_if(members_, [&](const auto& each) {
-    return !raft_.is_leader() || !raft_.membership().contains(each.first);
-  });
+  std::erase_if(members_,
+                [&](const auto& each) { return !raft_.membership().contains(each.first); });
+  if (!raft_.is_leader()) {
+    // The lead may soon return, and a member that was too slow still is.
+    for (auto& [id, member] : members_) {
+      member = {.snapshots = member.snapshots,
+                .lagged_at = member.lagged_at,
+                .is_paced = member.is_paced};
+      if (now >= member.lagged_at + kPacingLife) member = {};
+    }
+  }
   for (const raft::MemberStatus& status : raft_.members(now)) {
     if (status.id == raft_.leader()) continue;
     Member& member = members_[status.id];

@@ -1,4 +1,5 @@
 // A member catches up whatever the load, and one that has failed holds no writes up for long.
+#include "base/known_issue.h"
 #include "replica/test_cluster.h"
 
 namespace roamtree::replica {
@@ -61,6 +62,32 @@ TEST_F(WriteThrottleTest, SoDoesAnEmptyOne) {
   cluster.host(kSlow).create(kGroup, cluster.ids(kThree), false);
   write_for(40s);
   expect_all_to_keep_up();
+}
+
+TEST_F(WriteThrottleTest, AMemberIsStillPacedAfterTheLeadHasBeenAway) {
+  write_for(40s);
+  const size_t first = cluster.leader(kGroup).value();
+  for (const size_t next : {1 - first, first}) {
+    ASSERT_TRUE(cluster.host(1 - next).find(kGroup)->transfer_leadership(cluster.id(next)));
+    cluster.run_for(1s);
+    ASSERT_EQ(cluster.leader(kGroup), next);
+  }
+  expect_all_to_keep_up();
+}
+
+// Pacing leaves a member one window behind, however long it takes for that.
+TEST_F(WriteThrottleTest, KnownIssueOneThatTakesSecondsForAWindowCatchesUp) {
+  cluster.settings.raft.max_in_flight_bytes = 10 * kLinkBytesPerS;
+  for (const size_t server : kThree) {
+    cluster.kill(server);
+    cluster.start(server);
+  }
+  ASSERT_TRUE(cluster.converges(kGroup, kThree));
+  ASSERT_GT(write_for(60s), 0);
+  const Status status = cluster.replica(cluster.leader(kGroup).value(), kGroup)->status();
+  EXPECT_KNOWN_ISSUE(
+      "E11",
+      std::ranges::find(status.members, cluster.id(kSlow), &raft::MemberStatus::id)->keeps_up);
 }
 
 TEST_F(WriteThrottleTest, APacedMemberThatDiesIsNotWaitedFor) {

@@ -1,5 +1,7 @@
 #include "server/memory.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 
 namespace roamtree::server {
@@ -12,6 +14,11 @@ constexpr size_t kReplicasInTheBudget = 12;
 constexpr size_t kReplicaBytes = 2 << 20;
 // The operator is asked to give a server a third more than its budget.
 constexpr size_t kHeadroomDivisor = 3;
+
+size_t scaled(size_t bound, size_t bytes) {
+  return bound * (std::min(bytes, kUsualMemoryBytes) - kFixedBytes) /
+         (kUsualMemoryBytes - kFixedBytes);
+}
 
 void scale_bounds(size_t bytes, ServerSettings& settings) {
   replica::Settings& replica = settings.replica;
@@ -30,7 +37,7 @@ void scale_bounds(size_t bytes, ServerSettings& settings) {
         &settings.transport.max_pending_bytes, &settings.home.feeds.max_bytes,
         &settings.walker.cache_bytes, &settings.walker.max_waiting_bytes,
         &settings.walker.checks.max_waiting_bytes, &settings.transport.max_backlog_bytes}) {
-    *bound = *bound * (bytes - kFixedBytes) / (kUsualMemoryBytes - kFixedBytes);
+    *bound = scaled(*bound, bytes);
   }
 }
 
@@ -43,6 +50,11 @@ void fit_in_memory(size_t bytes, ServerSettings& settings) {
       bytes / kHeadroomDivisor / (kReplicaBytes + settings.replica.tail_bytes);
   settings.control_plane.replica_capacity =
       static_cast<uint32_t>(kReplicasInTheBudget + in_headroom);
+}
+
+void fit_in_memory(size_t bytes, net::QuotaSettings& quotas) {
+  RT_CHECK(bytes >= kLeastMemoryBytes);
+  quotas.max_held_bytes_in_all = scaled(quotas.max_held_bytes_in_all, bytes);
 }
 
 }  // namespace roamtree::server

@@ -7,6 +7,7 @@
 
 #include <cstddef>
 
+#include "net/quotas.h"
 #include "server/server.h"
 
 namespace roamtree::server {
@@ -18,5 +19,7 @@ inline constexpr size_t kLeastMemoryBytes = 192 << 20;
 // Below the usual budget, every bound shrinks in proportion. Anything above it goes to the node
 // cache. This also sets how many replicas the planner may give the server.
 void fit_in_memory(size_t bytes, ServerSettings& settings);
+// The same for what callers can make the server's links hold.
+void fit_in_memory(size_t bytes, net::QuotaSettings& quotas);
 
 }  // namespace roamtree::server

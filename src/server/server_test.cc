@@ -242,7 +242,9 @@ TEST_F(ControlPlaneTest, InitIsRefusedOverADiskThatWasAClusters) {
   for (Machine& machine : machines) kill(machine);
   machines[0].drive = {};
   machines[1].drive = {};
+  // No copy of its identity is left.
   machines[2].drive.rot_identity();
+  machines[2].drive.log.clear();
   for (Machine& machine : machines) start(machine);
   const AdminResult result = init({cluster[0]});
   EXPECT_EQ(result.outcome, Outcome::kBadInput);

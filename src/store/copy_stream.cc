@@ -59,6 +59,13 @@ Result<Checkpoint> decode_checkpoint(std::string_view record, std::string_view w
   return checkpoint;
 }
 
+void append_record_in(std::string_view chunk, std::string& record) {
+  NodeId id{};
+  for (std::string_view bytes; take(chunk, id) && take_sized(chunk, bytes);) {
+    if (id == kNoNode) record.append(bytes);
+  }
+}
+
 Result<Chunk> CopyEncoder::next(size_t bytes, NextNode next_node) {
   bytes = std::max<size_t>(bytes, 1);
   Chunk chunk;

@@ -31,6 +31,9 @@ bool same_nodes(const Checkpoint& a, const Checkpoint& b);
 std::string encode_checkpoint(const Checkpoint& checkpoint, bool saves_fingerprints = false);
 Result<Checkpoint> decode_checkpoint(std::string_view record, std::string_view what);
 
+// Appends the part of the checkpoint's record that is in a chunk of a copy, if any is.
+void append_record_in(std::string_view chunk, std::string& record);
+
 class CopyEncoder {
  public:
   // Sets `bytes` to those of the first node after an ID, and returns its ID: kNoNode at the end.

@@ -1,7 +1,6 @@
 #include "store/directory.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -11,8 +10,10 @@
 #include <fmt/format.h>
 
 #include "store/bytes.h"
+#include "store/data_folder.h"
 #include "store/direct_log_files.h"
 #include "store/file.h"
+#include "store/fresh_files.h"
 #include "store/quarantine_folder.h"
 #include "store/threaded_stores.h"
 #include "store/token_file.h"
@@ -20,7 +21,6 @@
 namespace roamtree::store {
 namespace {
 
-constexpr const char* kLockFile = "lock";
 constexpr const char* kIdentityFile = "identity";
 constexpr const char* kSpareIdentityFile = "identity.spare";
 constexpr const char* kIdentityDraft = "identity.draft";
@@ -29,17 +29,18 @@ constexpr const char* kNodesFolder = "nodes";
 
 class Directory final : public Disk {
  public:
-  Directory(Path path, File lock, Post post, const DirectorySettings& settings)
+  Directory(Path path, std::unique_ptr<DataFolder> folder, Post post,
+            const DirectorySettings& settings)
       : path_(std::move(path)),
-        lock_(std::move(lock)),
-        token_(settings.token_folder, lock_),
-        clock_note_(settings.token_folder, lock_, ".clock"),
+        folder_(std::move(folder)),
+        token_(settings.token_folder, folder_->first_lock()),
+        clock_note_(settings.token_folder, folder_->first_lock(), ".clock"),
         completion_queue_(std::move(post)),
         log_files_(path_ / kLogFolder, path_ / QuarantineFolder::kOperatorsFolder,
-                   completion_queue_, settings.held_segment_bytes,
-                   [this] { return put_identity_back(); }),
+                   completion_queue_, settings.held_segment_bytes, *folder_,
+                   [this] { return keep_other_parts(); }),
         quarantine_(path_, stores_),
-        stores_(path_ / kNodesFolder, completion_queue_, settings) {}
+        stores_(path_ / kNodesFolder, *folder_, completion_queue_, settings) {}
 
   Status remove_drafts() const { return stores_.remove_drafts(); }
 
@@ -52,9 +53,12 @@ class Directory final : public Disk {
     Result<std::optional<std::string>> spare = read_identity(kSpareIdentityFile);
     const std::lock_guard lock(identity_mutex_);
     identity_ = first.value ? first.value : spare.value;
+    has_stored_identity_ = identity_.has_value();
+    if (identity_) stored_identity_bytes_ = seal(*identity_).size();
     // Each mends the other. If that fails, the next save or start tries again.
     if (first.value) {
-      if (spare.status.code == Status::kDamaged) write_identity(kSpareIdentityFile, *first.value);
+      if (!spare.value && spare.status.code != Status::kFatal)
+        write_identity(kSpareIdentityFile, *first.value);
       return first;
     }
     if (spare.value) write_identity(kIdentityFile, *spare.value);
@@ -91,6 +95,7 @@ class Directory final : public Disk {
   Quarantine& quarantine() override { return quarantine_; }
 
   Space space() override { return space_at(path_ / kNodesFolder); }
+  Space log_space() override { return space_at(path_ / kLogFolder); }
 
  private:
   Result<std::optional<std::string>> read_identity(const char* name) const {
@@ -105,18 +110,46 @@ class Directory final : public Disk {
     return std::optional<std::string>(identity.value);
   }
 
-  // No start would use the log without it (store/kept_files.h). Either copy is enough.
-  Status put_identity_back() {
-    for (const char* name : {kIdentityFile, kSpareIdentityFile}) {
-      struct stat about {};
-      if (::stat((path_ / name).c_str(), &about) == 0 && about.st_size > 0) return {};
-    }
-    const std::lock_guard lock(identity_mutex_);
-    return identity_ ? write_both_identities(*identity_) : Status{};
+  // The loss of the lock or of the stores' folder matters to a write only if it is the second
+  // (store/data_folder.h), so until then no write looks for them.
+  Status keep_other_parts() {
+    Status status = put_identity_back();
+    if (!status.ok() || !folder_->has_lost_a_part()) return status;
+    if (status = folder_->keep(); !status.ok()) return status;
+    const auto [examined, found] = is_there(path_ / kNodesFolder);
+    if (examined.ok() && !found) folder_->note_loss(path_ / kNodesFolder);
+    return status;
   }
 
-  Status write_both_identities(std::string_view bytes) const {
-    Status status = write_identity(kIdentityFile, bytes);
+  // No start would use the log without it (store/kept_files.h). Either copy is enough.
+  Status put_identity_back() {
+    if (has_whole_identity()) return {};
+    // A save may have been under way.
+    const std::lock_guard lock(identity_mutex_);
+    return identity_ && !has_whole_identity() ? write_both_identities(*identity_) : Status{};
+  }
+
+  bool has_whole_identity() const {
+    for (const char* name : {kIdentityFile, kSpareIdentityFile}) {
+      struct stat about {};
+      if (::stat((path_ / name).c_str(), &about) != 0) continue;
+      if (std::cmp_greater_equal(about.st_size, stored_identity_bytes_.load())) return true;
+    }
+    return false;
+  }
+
+  bool is_identity_gone() const {
+    return !is_there(path_ / kIdentityFile).value && !is_there(path_ / kSpareIdentityFile).value;
+  }
+
+  Status write_both_identities(std::string_view bytes) {
+    Status status = folder_->keep();
+    if (status.ok() && has_stored_identity_ && is_identity_gone()) {
+      folder_->note_loss(path_ / kIdentityFile);
+    }
+    if (status.ok()) status = write_identity(kIdentityFile, bytes);
+    has_stored_identity_ |= status.ok();
+    if (status.ok()) stored_identity_bytes_ = seal(bytes).size();
     if (status.ok()) status = write_identity(kSpareIdentityFile, bytes);
     // Another program has removed the draft, so another attempt may succeed.
     if (status.is_missing) status.code = Status::kNoRoom;
@@ -155,44 +188,23 @@ class Directory final : public Disk {
 
   // The order matters: on destruction the threads end first, and the lock is released last.
   const Path path_;
-  const File lock_;
+  const std::unique_ptr<DataFolder> folder_;
   // Guards the identity that was last loaded or saved, and its files.
   std::mutex identity_mutex_;
   std::optional<std::string> identity_;
+  bool has_stored_identity_ = false;
+  // A file that is shorter has been cut.
+  std::atomic<size_t> stored_identity_bytes_ = 1;
   TokenFile token_;
   TokenFile clock_note_;
   const CompletionQueue completion_queue_;
   DirectLogFiles log_files_;
   QuarantineFolder quarantine_;
   ThreadedStores stores_;
+  FreshFiles fresh_files_{{path_, path_ / kLogFolder, path_ / kNodesFolder},
+                          [this] { log_files_.check_held_files(); }};
   Workers identity_writer_{"identity", 1, ThreadPriority::kPrompt};
 };
-
-// Durably creates a folder, with any parents that are missing. `path` is absolute.
-Status make_folder(const Path& path) {
-  std::error_code error;
-  if (std::filesystem::is_directory(path, error)) {
-    // An earlier process may have been killed between making it and syncing its name, unless the
-    // parent is closed to this user.
-    const Path parent = path / "..";
-    return ::access(parent.c_str(), R_OK | W_OK) == 0 ? sync_directory(parent) : Status{};
-  }
-  if (Status status = make_folder(path.parent_path()); !status.ok()) return status;
-  std::filesystem::create_directory(path, error);
-  if (error) return cannot("create the directory", path, error.value());
-  return sync_directory(path.parent_path());
-}
-
-// The kernel releases the lock when the process ends, however that happens.
-Result<File> take_lock(const Path& directory) {
-  Result<File> lock = File::open(directory / kLockFile, O_RDWR | O_CREAT);
-  if (!lock.ok() || ::flock(lock.value.descriptor(), LOCK_EX | LOCK_NB) == 0) return lock;
-  if (errno != EWOULDBLOCK) return cannot("lock", directory, errno);
-  return Status{Status::kFatal,
-                fmt::format("Another server is using {}; stop it, or give this one a directory of "
-                            "its own.",
-                            directory.string())};
-}
 
 // A larger sector would hold confirmed blocks of the log too, which a torn write could then spoil.
 Status check_sectors(const File& file, const Path& directory) {
@@ -214,10 +226,9 @@ Result<std::unique_ptr<Disk>> open_directory(const Path& path, Post post,
   std::error_code error;
   const Path root = std::filesystem::absolute(path, error).lexically_normal();
   if (error) return cannot("find the directory", path, error.value());
-  if (Status status = make_folder(root); !status.ok()) return status;
-  Result<File> lock = take_lock(root);
-  if (!lock.ok()) return lock.status;
-  if (Status status = check_sectors(lock.value, root); !status.ok()) return status;
+  Result<std::unique_ptr<DataFolder>> taken = DataFolder::take(root);
+  if (!taken.ok()) return taken.status;
+  if (Status status = check_sectors(taken.value->first_lock(), root); !status.ok()) return status;
 
   if (Status status = QuarantineFolder::settle(root); !status.ok()) return status;
   for (const Path& folder : {root / kLogFolder, root / kNodesFolder, root}) {
@@ -225,7 +236,11 @@ Result<std::unique_ptr<Disk>> open_directory(const Path& path, Post post,
     // An earlier process may have been killed between naming a file and syncing the name.
     if (Status status = sync_directory(folder); !status.ok()) return status;
   }
-  auto disk = std::make_unique<Directory>(root, std::move(lock.value), std::move(post), settings);
+  for (const char* name : {kLogFolder, kNodesFolder}) {
+    if (Status status = taken.value->hold(root / name); !status.ok()) return status;
+    add_placeholder_if_empty(root / name);
+  }
+  auto disk = std::make_unique<Directory>(root, std::move(taken.value), std::move(post), settings);
   if (Status status = disk->remove_drafts(); !status.ok()) return status;
   return std::unique_ptr<Disk>(std::move(disk));
 }

@@ -54,6 +54,52 @@ TEST(Directory, BelongsToOneServerAtATime) {
   EXPECT_TRUE(open_directory(rig.path, rig.poster()).ok());
 }
 
+class LostDirectory : public testing::Test {
+ protected:
+  LostDirectory() {
+    rig.path /= "in/a/folder";
+    rig.restart();
+    rig.await<Status>([&](auto done) { rig.disk->save_identity("cluster", done); });
+    EXPECT_TRUE(rig.open(store).ok() && rig.checkpoint(*store, all_nodes(3, 1)).ok());
+  }
+  ~LostDirectory() override { rig.path = outermost; }
+
+  RealTestDisk rig;
+  const Path outermost = rig.path;
+  std::unique_ptr<NodeStore> store;
+};
+
+TEST_F(LostDirectory, IsPutBackWithItsParentsBeforeItsFilesAreClosed) {
+  std::filesystem::remove_all(outermost);
+  store.reset();
+  rig.restart();
+  EXPECT_EQ(rig.disk->load_identity().value, "cluster");
+  EXPECT_EQ(rig.open(store).value.node_count, 3);
+}
+
+TEST_F(LostDirectory, IsLockedAgain) {
+  std::filesystem::remove_all(rig.path);
+  EXPECT_TRUE(rig.checkpoint(*store, all_nodes(3, 2)).ok());
+  EXPECT_FALSE(open_directory(rig.path, rig.poster()).ok());
+}
+
+TEST_F(LostDirectory, IsNotTakenFromAnotherServer) {
+  std::filesystem::remove_all(rig.path);
+  Result<std::unique_ptr<Disk>> other = open_directory(rig.path, rig.poster());
+  EXPECT_EQ(rig.checkpoint(*store, all_nodes(3, 2)).status.code, Status::kNoRoom);
+  EXPECT_THAT(other.value->list_stores().value, testing::IsEmpty());
+  other.value.reset();
+  EXPECT_TRUE(rig.checkpoint(*store, all_nodes(3, 2)).ok());
+}
+
+// Whoever has renamed it may start the server on it under its new name.
+TEST_F(LostDirectory, IsAwaitedIfItWasOnlyRenamed) {
+  std::filesystem::rename(rig.path, outermost / "moved");
+  EXPECT_EQ(rig.checkpoint(*store, all_nodes(3, 2)).status.code, Status::kNoRoom);
+  std::filesystem::rename(outermost / "moved", rig.path);
+  EXPECT_TRUE(rig.checkpoint(*store, all_nodes(3, 2)).ok());
+}
+
 TEST(Directory, IsCreatedWithItsParentsOrRefusedInASentence) {
   RealTestDisk rig;
   EXPECT_TRUE(open_directory(rig.path / "a/b/", rig.poster()).ok());
@@ -88,6 +134,27 @@ TEST(Directory, MendsEitherCopyOfTheIdentityFromTheOther) {
     EXPECT_EQ(rig.disk->load_identity().value, "cluster") << name;
   }
   std::filesystem::remove(rig.path / "identity");
+  EXPECT_EQ(rig.disk->load_identity().value, "cluster");
+}
+
+TEST(Directory, WritesAMissingSpareOfTheIdentityAgain) {
+  RealTestDisk rig;
+  rig.await<Status>([&](auto done) { rig.disk->save_identity("cluster", done); });
+  std::filesystem::remove(rig.path / "identity.spare");
+  EXPECT_EQ(rig.disk->load_identity().value, "cluster");
+  overwrite(rig.path / "identity", "rotten");
+  EXPECT_EQ(rig.disk->load_identity().value, "cluster");
+}
+
+TEST(Directory, AnIdentityThatIsCutShortIsPutBackBeforeAWriteCounts) {
+  RealTestDisk rig;
+  rig.await<Status>([&](auto done) { rig.disk->save_identity("cluster", done); });
+  for (const char* name : {"identity", "identity.spare"}) {
+    std::filesystem::resize_file(rig.path / name, std::filesystem::file_size(rig.path / name) - 1);
+  }
+  rig.await<Status>([&](auto done) {
+    rig.disk->log_files().write(FileId{0}, 0, std::string(kBlockBytes, 'x'), true, done);
+  });
   EXPECT_EQ(rig.disk->load_identity().value, "cluster");
 }
 

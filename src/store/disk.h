@@ -45,6 +45,8 @@ class LogFiles {
 
   // In ascending order.
   virtual Result<std::vector<FileId>> list() = 0;
+  // A position that the log is known to have reached (store/log_end_note.h).
+  virtual Result<uint64_t> least_end() { return uint64_t{0}; }
   // Makes the file durable, since a killed server may have left it unsynced, and returns its size.
   virtual Result<uint64_t> settle(FileId file) = 0;
   // Returns kDamaged if any of the bytes cannot be read. Another attempt may succeed.
@@ -66,6 +68,8 @@ class LogFiles {
   virtual void reserve(FileId file, uint64_t size, Done<Result<uint64_t>> done) = 0;
   // The room that is held for the day on which another program fills the disk.
   virtual uint64_t held_bytes() const = 0;
+  // From now on the files that hold that room are not empty (store/direct_log_files.h).
+  virtual void pad_held_files() {}
   // The file may be back after a crash.
   virtual void remove(FileId file, Done<Status> done) = 0;
   // Like `remove`, but leaves the file where only the operator will look at it.
@@ -115,8 +119,10 @@ class Disk {
 
   virtual Quarantine& quarantine() = 0;
 
-  // May be called at any time, since a local file system answers from memory.
+  // The file systems of the node stores and of the log, which are usually the same. These may be
+  // called at any time, since a local file system answers from memory.
   virtual Space space() = 0;
+  virtual Space log_space() { return space(); }
 };
 
 }  // namespace roamtree::store

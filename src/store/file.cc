@@ -205,12 +205,6 @@ Status ensure_folder(const Path& path) {
   return sync_directory(path.parent_path());
 }
 
-Status move_file(const Path& from, const Path& to) {
-  if (const Result<bool> found = is_there(from); !found.value) return found.status;
-  const Status status = rename_file(from, to);
-  return status.ok() ? sync_directory(from.parent_path()) : status;
-}
-
 Status rename_file(const Path& from, const Path& to) {
   if (::rename(from.c_str(), to.c_str()) != 0) return cannot("replace", to, errno);
   return sync_directory(to.parent_path());

@@ -90,9 +90,8 @@ Space space_at(const Path& path);
 // False only if the file is known not to be there.
 Result<bool> is_there(const Path& path);
 
-// These are durable when they return. A file that is not there needs no moving or removing.
+// These are durable when they return. A file that is not there needs no removing.
 Status ensure_folder(const Path& path);
-Status move_file(const Path& from, const Path& to);
 Status rename_file(const Path& from, const Path& to);
 Status remove_file(const Path& path);
 Status sync_directory(const Path& path);

@@ -1,5 +1,6 @@
 // Real node stores that save their fingerprints. store/damage_test.cc damages such stores too.
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include <fstream>
 #include <map>
@@ -52,6 +53,28 @@ class SavedFingerprints : public testing::Test {
   std::unique_ptr<NodeStore> store;
   Checkpoint last;
 };
+
+TEST_F(SavedFingerprints, TakeHardlyAnyMemory) {
+  constexpr uint64_t kNodes = 50'000;
+  rig.disk->save_fingerprints();
+  const auto heap_bytes = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  const auto bytes_when_opened_with = [&](uint64_t nodes) {
+    Changes changes;
+    for (uint64_t id = 1; id <= nodes; ++id) {
+      changes.written.emplace_back(NodeId{id}, make_node(id, 1, 200));
+    }
+    EXPECT_TRUE(rig.checkpoint(*store, changes).status.ok());
+    const Path copy = rig.path / "copy";
+    std::ofstream(copy) << contents_of(file);
+    const size_t before = heap_bytes();
+    NodeFile opened(copy, {});
+    EXPECT_TRUE(opened.open().ok());
+    return heap_bytes() - before;
+  };
+  const size_t least = bytes_when_opened_with(1);
+  // A fingerprint is 24 bytes.
+  EXPECT_LT(bytes_when_opened_with(kNodes), least + 4 * kNodes);
+}
 
 TEST_F(SavedFingerprints, LetAStoreOpenWithoutReadingItsNodes) {
   rig.disk->save_fingerprints();

@@ -45,7 +45,7 @@ void GentleSync::note_write(off_t offset, ssize_t bytes) {
 }
 
 bool GentleSync::write_out(int file) {
-  has_begun_sync_ = true;
+  synced_file_ = file;
   for (const Step& step : std::exchange(steps_, {})) {
     const auto began = std::chrono::steady_clock::now();
     // Some sandboxes have no such call. The kernel reports a lost write only once, so the sync
@@ -58,6 +58,14 @@ bool GentleSync::write_out(int file) {
     std::this_thread::sleep_for(std::min(kRestPerStep * took, kLongestRest));
   }
   return true;
+}
+
+const void* GentleSync::choose_meta(const void* bytes, size_t size, off_t offset) {
+  if (former_meta_.size() == size) return former_meta_.data();
+  former_meta_.resize(size);
+  if (std::cmp_not_equal(::pread(synced_file_, former_meta_.data(), size, offset), size))
+    former_meta_.clear();
+  return bytes;
 }
 
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
@@ -73,10 +81,13 @@ int __wrap_fdatasync(int file) {
 
 ssize_t __wrap_pwrite(int file, const void* bytes, size_t size, off_t offset) {
   if (current == nullptr) return __real_pwrite(file, bytes, size, offset);
+  if (current->has_begun_sync()) bytes = current->choose_meta(bytes, size, offset);
   ssize_t done = 0;
   while (std::cmp_less(done, size)) {
     const ssize_t written =
         __real_pwrite(file, static_cast<const char*>(bytes) + done, size - done, offset + done);
+    // LMDB would write its meta page again, and that would pass for the undoing.
+    if (written < 0 && errno == EINTR) continue;
     if (written <= 0) return written;
     current->note_write(offset + done, written);
     done += written;

@@ -7,11 +7,15 @@
 //
 // LMDB reports a short write as EIO, which would make a full disk look like a failed one. So a
 // write is carried on here until it is whole, or the kernel says why it cannot be.
+//
+// If the write of a meta page fails, LMDB undoes it with a blend of two commits, which an audit
+// (store/lmdb_audit.h) takes for damage. So the page's true former bytes are written in its place.
 #pragma once
 
 #include <sys/types.h>
 
 #include <cstddef>
+#include <string>
 #include <vector>
 
 namespace roamtree::store {
@@ -26,11 +30,14 @@ class GentleSync {
   GentleSync& operator=(const GentleSync&) = delete;
   ~GentleSync();
 
-  bool has_begun_sync() const { return has_begun_sync_; }
+  bool has_begun_sync() const { return synced_file_ >= 0; }
 
   // For the wrapped calls. The second returns false, with errno set, if a write was lost.
   void note_write(off_t offset, ssize_t bytes);
   bool write_out(int file);
+  // The only writes that follow the sync are that of a meta page, and its undoing. Returns what to
+  // write.
+  const void* choose_meta(const void* bytes, size_t size, off_t offset);
 
  private:
   struct Step {
@@ -40,8 +47,9 @@ class GentleSync {
     size_t writes = 0;
   };
 
-  bool has_begun_sync_ = false;
+  int synced_file_ = -1;
   std::vector<Step> steps_;
+  std::string former_meta_;
 };
 
 }  // namespace roamtree::store

@@ -16,6 +16,9 @@ namespace {
 
 constexpr std::chrono::milliseconds kRetryInterval{50};
 constexpr int kAttemptsPerWarning = 200;
+constexpr const char* kRestartNeeded =
+    "The data directory's files were deleted or moved, so this server confirms no more writes; "
+    "stop it with SIGTERM, and start it again on the files that it has put back.";
 
 // Another file may have taken the name, and nobody knows what that holds.
 Status move_aside(const Path& path) {
@@ -25,17 +28,17 @@ Status move_aside(const Path& path) {
 }
 
 // A crash must not leave part of the file under its name.
-Status copy_back(const File& file, const Path& draft, const Path& path) {
-  Status status = ensure_folder(path.parent_path());
-  if (!status.ok()) return status;
+Status copy_back(const File& file, const Path& draft, const Path& path,
+                 const std::function<void()>& before_naming) {
   std::error_code error;
   std::filesystem::copy_file(fmt::format("/proc/self/fd/{}", file.descriptor()), draft,
                              std::filesystem::copy_options::overwrite_existing, error);
   if (error) return cannot("put back", path, error.value());
   const Result<File> copy = File::open(draft, O_RDONLY);
-  status = copy.ok() ? copy.value.sync() : copy.status;
+  Status status = copy.ok() ? copy.value.sync() : copy.status;
   // The library reports no error if the disk fills midway.
   if (status.ok() && !is_as_long_as(copy.value, file)) status = cannot("put back", path, ENOSPC);
+  if (status.ok() && before_naming) before_naming();
   if (status.ok()) status = move_aside(path);
   return status.ok() ? rename_file(draft, path) : status;
 }
@@ -48,14 +51,16 @@ bool is_as_long_as(const File& copy, const File& original) {
   return copied.ok() && wanted.ok() && copied.value >= wanted.value;
 }
 
-Result<bool> put_back_if_lost(const File& file, const Path& path) {
+Result<bool> put_back_if_lost(const File& file, const Path& path, DataFolder& data_folder,
+                              const std::function<void()>& before_naming) {
   struct stat held {};
   struct stat named {};
   if (::fstat(file.descriptor(), &held) != 0) return cannot("examine", path, errno);
   if (::stat(path.c_str(), &named) != 0 && errno != ENOENT) return cannot("examine", path, errno);
   if (named.st_ino == held.st_ino && named.st_dev == held.st_dev) return false;
   const Path draft = path.string() + ".back";
-  Status status = copy_back(file, draft, path);
+  Status status = data_folder.ensure(path.parent_path());
+  if (status.ok()) status = copy_back(file, draft, path, before_naming);
   if (!status.ok()) {
     ::unlink(draft.c_str());
     // To stop the server would destroy the file.
@@ -104,8 +109,13 @@ Status KeptFiles::mend(Findings& findings) {
         status = std::move(own);
       }
     }
-    if (status.ok()) return status;
-    if (!wait_after(status, attempts)) return {Status::kFatal, status.sentence, /*may_pass=*/true};
+    if (status.ok() && !data_folder_.may_have_moved()) return status;
+    if (status.ok()) {
+      if (!wait(kRestartNeeded, attempts))
+        return {Status::kFatal, kRestartNeeded, /*may_pass=*/true};
+    } else if (!wait_after(status, attempts)) {
+      return {Status::kFatal, status.sentence, /*may_pass=*/true};
+    }
   }
 }
 
@@ -117,7 +127,9 @@ Status KeptFiles::mend_one(const Path& path, Kept& kept, Findings& findings) {
     return {};
   }
   findings.has_changed = true;
-  if (Status status = put_back_if_lost(kept.file, path).status; !status.ok()) return status;
+  if (Status status = put_back_if_lost(kept.file, path, data_folder_, before_naming_).status;
+      !status.ok())
+    return status;
   auto [status, found] = open(path);
   if (status.ok() && found.bytes < kept.bytes) {
     findings.has_lost_bytes = true;
@@ -134,18 +146,22 @@ Status KeptFiles::repeat_while_missing(const Path& folder, absl::FunctionRef<Sta
   for (int attempts = 0;; attempts++) {
     Status status = work();
     if (!status.is_missing || !wait_after(status, attempts)) return status;
-    ensure_folder(folder);
+    data_folder_.ensure(folder);
   }
 }
 
 bool KeptFiles::wait_after(const Status& failure, int attempts) const {
+  return wait(
+      fmt::format(
+          "{}. Another program has removed files that hold data. Do not stop this server until it "
+          "has put them back, for which it needs its data directory, and room on that disk.",
+          failure.sentence.substr(0, failure.sentence.rfind(';'))),
+      attempts);
+}
+
+bool KeptFiles::wait(std::string_view warning, int attempts) const {
   if (!waits_) return false;
-  if (attempts % kAttemptsPerWarning == 1) {
-    spdlog::warn(
-        "{}. Another program has removed files that hold data. Do not stop this server until it "
-        "has put them back, for which it needs its data directory, and room on that disk.",
-        failure.sentence.substr(0, failure.sentence.rfind(';')));
-  }
+  if (attempts % kAttemptsPerWarning == 1) spdlog::warn("{}", warning);
   std::this_thread::sleep_for(kRetryInterval);
   return true;
 }

@@ -16,6 +16,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "store/data_folder.h"
 #include "store/file.h"
 
 namespace roamtree::store {
@@ -25,7 +26,9 @@ bool is_as_long_as(const File& copy, const File& original);
 
 // Unless `path` still names the file, durably puts a copy of it there, and returns true. Returns
 // kNoRoom if that must wait: for room, or for another program to leave the folder alone.
-Result<bool> put_back_if_lost(const File& file, const Path& path);
+// `before_naming` is called when the copy is whole, and has yet to take the name.
+Result<bool> put_back_if_lost(const File& file, const Path& path, DataFolder& data_folder,
+                              const std::function<void()>& before_naming = {});
 
 // The files of the log. Any thread may call these.
 class KeptFiles {
@@ -38,13 +41,19 @@ class KeptFiles {
   };
 
   // `mend_others` is part of each `mend`, for files without which the log is of no use.
-  explicit KeptFiles(std::function<Status()> mend_others) : mend_others_(std::move(mend_others)) {}
+  // `before_naming` is as for `put_back_if_lost`.
+  KeptFiles(DataFolder& data_folder, std::function<Status()> mend_others,
+            std::function<void()> before_naming)
+      : data_folder_(data_folder),
+        mend_others_(std::move(mend_others)),
+        before_naming_(std::move(before_naming)) {}
 
   // Does nothing if the file is kept already.
   Status keep(const Path& path);
   // Call it before the file is removed, renamed or cut on purpose.
   void release(const Path& path);
-  // Checks every file, mends it if need be, and adds to `findings`. Blocks while that must wait.
+  // Checks every file, mends it if need be, and adds to `findings`. Blocks while that must wait,
+  // and until `stop_waiting` if the data directory may have moved (store/data_folder.h).
   Status mend(Findings& findings);
   // Repeats `work` while it finds a file missing, and makes `folder` again if that has gone.
   Status repeat_while_missing(const Path& folder, absl::FunctionRef<Status()> work);
@@ -59,10 +68,13 @@ class KeptFiles {
   };
 
   static Result<Kept> open(const Path& path);
-  static Status mend_one(const Path& path, Kept& kept, Findings& findings);
+  Status mend_one(const Path& path, Kept& kept, Findings& findings);
   bool wait_after(const Status& failure, int attempts) const;
+  bool wait(std::string_view warning, int attempts) const;
 
+  DataFolder& data_folder_;
   const std::function<Status()> mend_others_;
+  const std::function<void()> before_naming_;
   std::atomic<bool> waits_ = true;
   std::mutex mutex_;
   std::map<Path, Kept> files_;

@@ -109,6 +109,7 @@ class Snapshot {
 
   void read_free_list() {
     walk(meta_.free.root, kMaxDepth, [this](const FoundEntry& entry) { note_free_pages(entry); });
+    std::ranges::sort(free_);
     knows_free_pages_ = last_freeing_commit_ != 0 && !met_damage_;
   }
 
@@ -155,7 +156,9 @@ class Snapshot {
     met_damage_ |= first >= seen_.size();
     if (first >= seen_.size()) return;
     seen_[first] = true;
-    visit({cell.key, first * page_bytes_ + sizeof(PageHeader), cell.header.size});
+    const bool is_freed = knows_free_pages_ && last_freeing_commit_ == meta_.transaction &&
+                          std::ranges::binary_search(free_, first);
+    visit({cell.key, first * page_bytes_ + sizeof(PageHeader), cell.header.size, is_freed});
   }
 
   void visit_if(Kind kind, PageNumber number, Visit visit) {

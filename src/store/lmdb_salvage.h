@@ -21,6 +21,8 @@ struct FoundEntry {
   std::string_view key;
   uint64_t offset = 0;
   uint64_t size = 0;
+  // The commit has freed the value's pages, so the leaf that leads to them may be an old one.
+  bool is_freed = false;
 };
 
 // A file holds the last commit whole, and the one before unless another was begun.

@@ -42,17 +42,31 @@ Status Log::recover(const Replay& replay, const Visit& beyond_hole,
 LogPosition Log::append(GroupId group, std::string_view record) {
   put(gathering_, group);
   put_sized(gathering_, record);
+  if (kept_) kept_->is_last = false;
   return gathering_at_;
 }
 
+void Log::append_and_keep(GroupId group, std::string record) {
+  const LogPosition position = append(group, record);
+  kept_ = KeptRecord{group, std::move(record), position};
+}
+
 void Log::flush() {
-  if (gathering_.empty() || failed_) return;
+  if (!is_gathering() || failed_) return;
   flush_wanted_ = true;
   if (in_flight_bytes_ == 0) write_batch();
 }
 
 void Log::release_before(LogPosition oldest) {
   RT_CHECK(oldest <= gathering_at_);
+  if (kept_ && kept_->position < oldest) {
+    // A log that holds nothing else would write it for ever.
+    if (kept_->is_last && kept_->position >= lost_before_) {
+      oldest = kept_->position;
+    } else {
+      append_and_keep(kept_->group, std::move(kept_->bytes));
+    }
+  }
   released_ = std::max(released_, oldest);
   if (gathering_.empty()) safely_released_ = released_;
   if (must_state_release() && !is_writing() && !failed_) write_batch();
@@ -92,7 +106,7 @@ void Log::write_batch() {
   gathering_.clear();
   gathering_at_ = LogPosition{position + blocks.size()};
   in_flight_bytes_ = blocks.size();
-  flush_wanted_ = false;
+  flush_wanted_ = is_release_awaited_ = false;
   if (before_write_) before_write_();
   send_batch(std::move(blocks));
 }
@@ -121,7 +135,9 @@ void Log::retry() {
 void Log::give_room_back() {
   constexpr size_t kSegmentsKept = 1;
   // Until a batch is durable, a free file may be the only sign that something was lost.
-  if (has_written_ && !failed_) segments_.trim_free(kSegmentsKept);
+  if (!has_written_ || failed_) return;
+  segments_.trim_free(kSegmentsKept);
+  if (!is_writing() && segments_.would_free_any(raw(safely_released_))) is_release_awaited_ = true;
 }
 
 void Log::batch_written(const Status& status) {

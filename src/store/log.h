@@ -17,6 +17,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -59,15 +60,20 @@ class Log {
 
   // Copies the record into the gathering batch.
   LogPosition append(GroupId group, std::string_view record);
+  // The same for the one record that must always be in the log, in place of the last such. It is
+  // appended again whenever it is about to be released.
+  void append_and_keep(GroupId group, std::string record);
   // Sends what has gathered to the disk, or has it sent as soon as the batch in flight is done.
   // Call it once a turn.
   void flush();
-  bool is_gathering() const { return !gathering_.empty(); }
+  bool is_gathering() const { return !gathering_.empty() || is_release_awaited_; }
   bool is_writing() const { return in_flight_bytes_ > 0; }
   // While this is true, call `retry` from time to time.
   bool lacks_room() const { return is_batch_refused_ || segments_.lacks_room(); }
   void retry();
-  // Deletes most of the files that are kept for reuse, since something else needs their room.
+  // Deletes most of the files that are kept for reuse, since something else needs their room. If a
+  // release would free more, the next `flush` sends it, even with no record. Call this once a turn
+  // for as long as the room is needed.
   void give_room_back();
   // How much more can be appended if the file system gives the log nothing more.
   uint64_t room_bytes() const { return segments_.room_bytes(raw(gathering_at_)); }
@@ -107,6 +113,14 @@ class Log {
   uint64_t backlog_bytes() const { return gathering_.size() + in_flight_bytes_; }
 
  private:
+  struct KeptRecord {
+    GroupId group;
+    std::string bytes;
+    LogPosition position;
+    // Nothing has been appended since.
+    bool is_last = true;
+  };
+
   bool must_state_release() const;
   void write_batch();
   void send_batch(std::string blocks);
@@ -118,6 +132,7 @@ class Log {
   std::function<void()> before_write_;
   Segments segments_;
 
+  std::optional<KeptRecord> kept_;
   std::string gathering_;
   LogPosition gathering_at_{};
   LogPosition durable_{};
@@ -134,6 +149,7 @@ class Log {
   // A copy of that batch, if it must extend its file.
   std::string in_flight_blocks_;
   bool is_batch_refused_ = false;
+  bool is_release_awaited_ = false;
   bool flush_wanted_ = false;
   bool failed_ = false;
   bool has_written_ = false;

@@ -449,6 +449,24 @@ TEST(Log, AfterAFailedSyncNothingIsEverDurable) {
   EXPECT_EQ(machine.failures, 1);
 }
 
+TEST(Log, AKeptRecordOutlivesEveryRelease) {
+  Machine machine;
+  machine.log->append_and_keep(kGroup, "identity");
+  for (int batch = 0; batch < 100; batch++) machine.log->release_before(machine.commit("other"));
+  EXPECT_LE(machine.log->size_bytes(), 2 * kBlockBytes);
+
+  // A log that holds nothing else comes to rest.
+  const LogPosition end = machine.log->end();
+  for (int turn = 0; turn < 100; turn++) {
+    machine.log->release_before(machine.log->end());
+    machine.log->flush();
+    machine.tasks.drain();
+  }
+  EXPECT_LE(machine.log->bytes_since(end), kBlockBytes);
+  ASSERT_TRUE(machine.restart().ok());
+  EXPECT_THAT(machine.replayed, testing::Contains("identity"));
+}
+
 TEST(Log, AFullDiskIsFatal) {
   Machine machine;
   machine.disk->behaviour().full = true;
@@ -468,6 +486,71 @@ TEST(Log, ABatchWaitsForRoomAndIsThenDurable) {
   machine.commit("later");
   EXPECT_TRUE(machine.log->is_durable(position));
   EXPECT_EQ(machine.failures, 0);
+}
+
+// Forty records of a quarter of a segment each, of which only the last is still needed.
+void fill_and_release(Machine& machine) {
+  const std::string record(3 * kBlockBytes, 'r');
+  for (int count = 1; count < 40; ++count) machine.commit(record);
+  machine.log->release_before(machine.commit("needed"));
+}
+
+TEST(Log, AnIdleOneGivesBackTheFilesThatWereReleased) {
+  Machine machine;
+  fill_and_release(machine);
+  ASSERT_GT(machine.drive.log.size(), 8);
+  const auto turn = [&] {
+    machine.log->give_room_back();
+    machine.log->flush();
+    machine.tasks.drain();
+  };
+  turn();
+  turn();
+  // The current one, a spare and a free one.
+  EXPECT_LE(machine.drive.log.size(), 3);
+  const LogPosition end = machine.log->end();
+  turn();
+  EXPECT_EQ(machine.log->end(), end);
+  EXPECT_TRUE(machine.restart().ok());
+  EXPECT_THAT(machine.replayed, ElementsAre("needed"));
+}
+
+TEST(Log, AnOversizedFileIsTheFirstToBeGivenBack) {
+  Machine machine;
+  machine.commit(std::string(4 * machine.settings.max_segment_bytes, 'r'));
+  fill_and_release(machine);
+  machine.commit("later");
+  machine.log->give_room_back();
+  machine.tasks.drain();
+  for (const auto& [id, file] : machine.drive.log) {
+    EXPECT_LE(file.durable.size(), machine.settings.max_segment_bytes);
+  }
+}
+
+TEST(Segments, NoFileGrowsOnAndOnWhileTheSpareIsLate) {
+  Machine machine;
+  Segments segments(machine.disk->log_files(), machine.settings, [](const Status&) {});
+  const uint64_t batch = 3 * kBlockBytes;
+  // No task is run, so the spare is never ready.
+  for (uint64_t position = 0; position < 100 * batch; position += batch) {
+    ASSERT_LT(segments.place(position, batch).offset, machine.settings.max_segment_bytes);
+  }
+}
+
+TEST(Segments, TheCurrentFileGrowsOnIfTheDiskRefusesANewOne) {
+  Machine machine;
+  Segments segments(machine.disk->log_files(), machine.settings, [](const Status&) {});
+  const uint64_t batch = machine.settings.max_segment_bytes;
+  const FileId current = segments.place(0, batch).file;
+  const Segments::Place refused = segments.place(batch, batch);
+  ASSERT_NE(refused.file, current);
+  segments.take_back(refused);
+  for (const uint64_t position : {batch, 2 * batch}) {
+    const Segments::Place place = segments.place(position, batch);
+    EXPECT_EQ(place.file, current);
+    EXPECT_EQ(place.offset, position);
+    EXPECT_EQ(place.growth_bytes, batch);
+  }
 }
 
 // Appends numbered records, releases some, and crashes, again and again. Each restart must replay

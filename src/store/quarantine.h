@@ -37,6 +37,10 @@ class DamagedStore {
   // Visits the sound nodes that lie in the file, where damage hides whether they are in use. Each
   // may be of this checkpoint, of an earlier one, or of a later one. `ids` lists none of them.
   virtual void visit_unindexed(absl::FunctionRef<void(const tree::NodeRef&)> /*visit*/) const {}
+  // Like `ids` and `read`, for the store's last checkpoint if that has lost its record. The rest of
+  // this class is then about the checkpoint before, if there is one.
+  virtual std::vector<NodeId> unrecorded_ids() const = 0;
+  virtual tree::NodeRef read_unrecorded(NodeId id) const = 0;
 
   // kFatal if the disk did not give up the files, so that nothing can be said of what they hold.
   Status status;
@@ -70,7 +74,7 @@ class Quarantine {
 
   virtual ~Quarantine() = default;
 
-  // Blocks, and is for start-up only.
+  // Blocks, so it is only for start-up and for the work that `run` runs.
   virtual Result<std::vector<QuarantineId>> list() = 0;
   // Durably moves the group's store, whose NodeStore has been destroyed, into the quarantine,
   // replacing any store with that ID. The note is durable first. An open_store may follow at once,
@@ -86,6 +90,11 @@ class Quarantine {
   // The *orphans* are the stores that were left to the operator. Their slots are any numbers.
   virtual Result<std::vector<QuarantineId>> list_orphans() = 0;
   virtual std::unique_ptr<DamagedStore> open_orphan(QuarantineId id) = 0;
+  // Durably adds an orphan under an ID that is not in use. Its store is made of `contents`, or if
+  // that is null is a copy of the group's own. A failure leaves nothing behind.
+  virtual Status add_orphan(QuarantineId id, std::string_view note, const Changes* contents) = 0;
+  // Takes the ID that `add_orphan` was given. The orphan need not be there any more.
+  virtual Status remove_orphan(QuarantineId id) = 0;
   // Atomically and durably writes a store of these nodes, for a group that has no store. Returns
   // kDamaged if `read` returns null.
   virtual Status write_store(GroupId group, std::span<const NodeId> ids, ReadNode read,

@@ -4,6 +4,10 @@
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 
+#include <atomic>
+#include <thread>
+
+#include "base/known_issue.h"
 #include "store/bytes.h"
 #include "store/file.h"
 #include "store/lmdb_access.h"
@@ -130,6 +134,93 @@ TEST_F(DamagedFileTest, TheQuarantineKeepsAStoreUntilItIsRemoved) {
   EXPECT_TRUE(exists(rig.path / "orphans/1-1.entries"));
   EXPECT_TRUE(is_empty(rig.path / "quarantine"));
   EXPECT_THAT(quarantine().list().value, IsEmpty());
+}
+
+// A rescue reads all groups' copies on a strand of its own.
+TEST_F(DamagedFileTest, ACopyThatIsBeingMovedIsNeverSeenWithoutItsStore) {
+  std::atomic<int> halves = 0;
+  store.reset();
+  const auto look_during = [&](const auto& move) {
+    const std::jthread reader([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        if (exists(quarantined)) continue;
+        const std::unique_ptr<DamagedStore> copy = quarantine().open(kId);
+        if (copy->note == "note" && !copy->checkpoint) ++halves;
+      }
+    });
+    EXPECT_TRUE(rig.await<Status>(move).ok());
+  };
+  for (int round = 0; round < 200; ++round) {
+    look_during([&](auto done) { quarantine().add(kId, "note", done); });
+    look_during(
+        [&](auto done) { quarantine().remove(kId, Quarantine::Fate::kLeaveToOperator, done); });
+    rename(rig.path / "orphans/1-0.lmdb", file);
+    remove(rig.path / "orphans/1-0.entries");
+  }
+  EXPECT_EQ(halves, 0);
+}
+
+TEST_F(DamagedFileTest, AMoveToOrphansThatWasCutShortIsFinishedAtTheNextStart) {
+  create_directory(rig.path / "orphans");
+  for (const bool has_note_moved : {false, true}) {
+    set_aside();
+    rename(quarantined, rig.path / "orphans/1-5.from-0");
+    if (has_note_moved)
+      rename(rig.path / "quarantine/1-0.entries", rig.path / "orphans/1-5.entries");
+    rig.restart();
+    EXPECT_THAT(quarantine().list().value, IsEmpty());
+    const std::unique_ptr<DamagedStore> orphan = quarantine().open_orphan({kFirstGroup, 5});
+    EXPECT_EQ(orphan->note, "note");
+    ASSERT_EQ(orphan->checkpoint, last);
+    rename(rig.path / "orphans/1-5.lmdb", file);
+    remove(rig.path / "orphans/1-5.entries");
+  }
+}
+
+TEST_F(DamagedFileTest, ACopyInOrphansKeepsTheHolesOfItsStore) {
+  store.reset();
+  const uint64_t hole_bytes = 8 << 20;
+  const File original = File::open(file, O_RDWR).value;
+  ASSERT_TRUE(original.write(good.size() + hole_bytes, std::string(3 << 19, 'x')).ok());
+  ASSERT_TRUE(original.truncate(good.size() + 2 * hole_bytes).ok());
+  ASSERT_TRUE(run([&] { return quarantine().add_orphan(kId, "note", nullptr); }).ok());
+  const Path orphan = rig.path / "orphans/1-0.lmdb";
+  EXPECT_TRUE(contents_of(orphan) == contents_of(file));
+  EXPECT_LT(File::open(orphan, O_RDONLY).value.stored_bytes(), good.size() + hole_bytes);
+}
+
+// A release before 0.9.0 gave the store its last name first.
+TEST_F(DamagedFileTest, AStoreThatAnEarlierReleasePartedFromItsNoteIsReadWithIt) {
+  create_directory(rig.path / "orphans");
+  set_aside();
+  rename(quarantined, rig.path / "orphans/1-0.lmdb");
+  rig.restart();
+  const Result<std::vector<QuarantineId>> listed = quarantine().list_orphans();
+  ASSERT_TRUE(listed.ok());
+  EXPECT_THAT(listed.value, ElementsAre(kId));
+  EXPECT_EQ(quarantine().open_orphan(kId)->checkpoint, last);
+  EXPECT_EQ(quarantine().open_orphan(kId)->note, "note");
+
+  rename(rig.path / "quarantine/1-0.entries", rig.path / "orphans/1-1.entries");
+  std::ofstream(rig.path / "orphans/2-0.entries").close();
+  EXPECT_EQ(quarantine().open_orphan(kId)->note, "note");
+}
+
+TEST_F(DamagedFileTest, KnownIssueAPartedStoreFindsItsNoteAmongSeveral) {
+  create_directory(rig.path / "orphans");
+  set_aside();
+  rename(quarantined, rig.path / "orphans/1-0.lmdb");
+  const auto add_note = [&](auto done) { quarantine().add_note({kFirstGroup, 1}, "other", done); };
+  ASSERT_TRUE(rig.await<Status>(add_note).ok());
+  const std::unique_ptr<DamagedStore> orphan = quarantine().open_orphan(kId);
+  EXPECT_EQ(orphan->checkpoint, last);
+  EXPECT_KNOWN_ISSUE("F32", orphan->note == "note");
+}
+
+TEST_F(DamagedFileTest, ACopyThatIsBeingWrittenToOrphansIsNotListed) {
+  create_directory(rig.path / "orphans");
+  copy_file(file, rig.path / "orphans/1-2147483648.lmdb");
+  EXPECT_THAT(quarantine().list_orphans().value, IsEmpty());
 }
 
 TEST_F(DamagedFileTest, WhatIsReadOfAStoreCanBeWrittenAsAnother) {
@@ -281,6 +372,23 @@ TEST_F(SpareRecordTest, ABadBitInTheRecordCostsNoCheckpoint) {
   EXPECT_EQ(copies, 2);
 }
 
+TEST_F(SpareRecordTest, TheNodesOfACheckpointOutlastBothCopiesOfItsRecord) {
+  const Checkpoint before = last;
+  nodes[NodeId{1}] = make_node(1, 9);
+  rig.checkpoint(*store, {.written = {*nodes.begin()}, .blob = "later"});
+  set_aside();
+  EXPECT_THAT(quarantine().open(kId)->unrecorded_ids(), IsEmpty());
+  std::string bytes = contents_of(quarantined);
+  for (size_t at = 0; (at = bytes.find("later", at)) != std::string::npos;) bytes[at] ^= 1;
+  overwrite(quarantined, bytes);
+  const std::unique_ptr<DamagedStore> damaged = quarantine().open(kId);
+  EXPECT_EQ(damaged->checkpoint, before);
+  ASSERT_EQ(damaged->unrecorded_ids().size(), nodes.size());
+  for (const auto& [id, node] : nodes) {
+    EXPECT_EQ(damaged->read_unrecorded(id)->bytes(), node->bytes());
+  }
+}
+
 TEST_F(SpareRecordTest, NoLostPageCostsTheCheckpoint) {
   set_aside();
   for (size_t at = 0; at < good.size(); at += kPageBytes) {
@@ -291,6 +399,29 @@ TEST_F(SpareRecordTest, NoLostPageCostsTheCheckpoint) {
     EXPECT_FALSE(damaged->may_hold_old_nodes);
     EXPECT_LT(count_lost(*damaged), 20);
   }
+}
+
+TEST_F(SpareRecordTest, AnOldPageOfTheIndexDoesNotBringAnOldRecordBack) {
+  const auto page_of = [&](const std::string& bytes, const std::string& blob) {
+    size_t page = 0;
+    for (size_t at = 0; (at = bytes.find(blob, at + 1)) != std::string::npos;) {
+      const size_t begin = at / kPageBytes * kPageBytes;
+      if (tree::load<lmdb::PageHeader>(&bytes[begin]).kind == lmdb::Kind::kLeaf) page = begin;
+    }
+    return page;
+  };
+  rig.checkpoint(*store, {.blob = "earlier"});
+  const std::string earlier = contents_of(file);
+  nodes[NodeId{1}] = make_node(1, 9);
+  last = rig.checkpoint(*store, {.written = {*nodes.begin()}, .blob = "later"}).value;
+  set_aside();
+  std::string bytes = contents_of(quarantined);
+  bytes.replace(page_of(bytes, "later"), kPageBytes, earlier, page_of(earlier, "earlier"),
+                kPageBytes);
+  overwrite(quarantined, bytes);
+  const std::unique_ptr<DamagedStore> damaged = quarantine().open(kId);
+  EXPECT_EQ(damaged->checkpoint, last);
+  EXPECT_EQ(count_lost(*damaged), 0);
 }
 
 TEST_F(SpareRecordTest, DamageToEitherCopyIsFoundByAScrubAndByAStart) {

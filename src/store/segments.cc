@@ -7,6 +7,13 @@
 #include "base/probes.h"
 
 namespace roamtree::store {
+namespace {
+
+bool reaches(const Segment& segment, uint64_t end) {
+  return !segment.has_unreadable_blocks && end - segment.start <= segment.file_bytes;
+}
+
+}  // namespace
 
 Segments::Segments(LogFiles& files, const LogSettings& settings,
                    std::function<void(const Status&)> failed)
@@ -31,12 +38,16 @@ void Segments::adopt(const std::vector<Segment>& live, const std::vector<Segment
 
 Segments::Place Segments::place(uint64_t position, uint64_t bytes) {
   const auto tail_reaches = [&](uint64_t end) {
-    return !live_.empty() && !live_.back().has_unreadable_blocks &&
-           end - live_.back().start <= live_.back().file_bytes;
+    return !live_.empty() && reaches(live_.back(), end);
   };
-  if (!tail_reaches(position) || (spare_ && !tail_reaches(position + bytes))) {
+  const auto may_grow = [&] {
+    return !spare_ &&
+           (was_file_refused_ || position - live_.back().start < settings_.max_segment_bytes);
+  };
+  if (!tail_reaches(position) || (!tail_reaches(position + bytes) && !may_grow())) {
     live_.push_back(spare_ ? *std::exchange(spare_, std::nullopt) : new_segment());
     live_.back().start = position;
+    was_file_refused_ = false;
   }
   Segment& tail = live_.back();
   const uint64_t offset = position - tail.start;
@@ -44,6 +55,21 @@ Segments::Place Segments::place(uint64_t position, uint64_t bytes) {
   tail.file_bytes += place.growth_bytes;
   if (place.offset + bytes > tail.file_bytes / 2) prepare_spare();
   return place;
+}
+
+void Segments::take_back(const Place& place) {
+  Segment& tail = live_.back();
+  tail.file_bytes -= place.growth_bytes;
+  if (tail.file_bytes == 0 && live_.size() > 1 && reaches(live_[live_.size() - 2], tail.start)) {
+    note_refused(tail.file);
+    live_.pop_back();
+  }
+}
+
+// It may exist, empty. Any other free file is tried first.
+void Segments::note_refused(FileId file) {
+  was_file_refused_ = true;
+  free_.insert(free_.begin(), {.file = file});
 }
 
 Segments::Extent Segments::find(uint64_t position, uint64_t bytes) const {
@@ -66,20 +92,22 @@ uint64_t Segments::room_bytes(uint64_t position) const {
 }
 
 void Segments::release_before(uint64_t position) {
-  for (; live_.size() > 1 && live_[1].start <= position; live_.pop_front()) {
-    add_free(live_.front());
-  }
+  for (; would_free_any(position); live_.pop_front()) add_free(live_.front());
   // A batch is durable by now, so the log itself says whatever these files showed to be lost.
   for (const FileId file : std::exchange(to_set_aside_, {})) files_.set_aside(file, reporter());
   trim_free(settings_.max_free_segments);
 }
 
 void Segments::trim_free(size_t most) {
+  const auto misfit = [&](const Segment& segment) {
+    const auto [less, more] = std::minmax(segment.file_bytes, settings_.max_segment_bytes);
+    return more - less;
+  };
   while (free_.size() > most) {
     RT_REACHED("bound: free log segments");
-    const auto smallest = std::ranges::min_element(free_, {}, &Segment::file_bytes);
-    files_.remove(smallest->file, reporter());
-    free_.erase(smallest);
+    const auto worst = std::ranges::max_element(free_, {}, misfit);
+    files_.remove(worst->file, reporter());
+    free_.erase(worst);
   }
 }
 
@@ -119,8 +147,7 @@ void Segments::prepare_spare() {
     if (size.ok()) {
       spare_ = {.file = file, .file_bytes = size.value};
     } else {
-      // Any other free file is tried first.
-      free_.insert(free_.begin(), {.file = file});
+      note_refused(file);
     }
   };
   files_.reserve(segment.file, (wanted + kBlockBytes - 1) / kBlockBytes * kBlockBytes,

@@ -2,8 +2,9 @@
 //
 // A sync into a file that already has its space costs no journal commit, so a spare file is always
 // made ready ahead of need, from a released one if there is one. A batch lies in one file, and
-// never waits for a spare: without one, the current file grows. If the disk has no room for a
-// spare, none is asked for again until `retry`.
+// never waits for a spare: without one, the current file grows. Room is freed a file at a time, so
+// one that has reached the greatest size grows no more, unless the disk refuses a new one. If it
+// has no room for a spare, none is asked for again until `retry`.
 #pragma once
 
 #include <cstdint>
@@ -51,7 +52,7 @@ class Segments {
   // Where to write the batch at `position`, which is the log's end.
   Place place(uint64_t position, uint64_t bytes);
   // The disk had no room for the last batch that was placed, and nothing of it was written.
-  void take_back(const Place& place) { live_.back().file_bytes -= place.growth_bytes; }
+  void take_back(const Place& place);
   // Where some written bytes of the log are.
   struct Extent {
     FileId file;
@@ -66,10 +67,15 @@ class Segments {
   uint64_t room_bytes(uint64_t position) const;
   // Frees the segments that lie wholly below `position`.
   void release_before(uint64_t position);
-  // Deletes the smallest free segments, until there are no more than `most`.
+  bool would_free_any(uint64_t position) const {
+    return live_.size() > 1 && live_[1].start <= position;
+  }
+  // Deletes free segments until there are no more than `most`. Those nearest to the greatest size
+  // are kept.
   void trim_free(size_t most);
 
  private:
+  void note_refused(FileId file);
   void add_free(const Segment& segment);
   Done<Status> reporter();
   void prepare_spare();
@@ -86,6 +92,8 @@ class Segments {
   std::optional<Segment> spare_;
   bool preparing_ = false;
   bool lacks_room_ = false;
+  // The disk has refused a new file since the current one was begun.
+  bool was_file_refused_ = false;
   uint64_t next_bytes_;
   FileId next_file_{};
   Lifetime lifetime_;

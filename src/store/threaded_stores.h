@@ -9,6 +9,7 @@
 #include <memory>
 #include <vector>
 
+#include "store/data_folder.h"
 #include "store/directory.h"
 #include "store/disk.h"
 #include "store/file.h"
@@ -18,7 +19,7 @@ namespace roamtree::store {
 
 class ThreadedStores {
  public:
-  ThreadedStores(Path directory, const CompletionQueue& completion_queue,
+  ThreadedStores(Path directory, DataFolder& data_folder, const CompletionQueue& completion_queue,
                  const DirectorySettings& settings);
 
   // Deletes the files that were being built when an earlier process ended.
@@ -45,6 +46,7 @@ class ThreadedStores {
   class FileSpool;
 
   const Path directory_;
+  DataFolder& data_folder_;
   const CompletionQueue& completion_queue_;
   const DirectorySettings settings_;
   std::atomic<bool> keeps_spare_records_ = false;

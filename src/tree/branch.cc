@@ -91,7 +91,7 @@ bool for_each_leaf(NodeSource& source, NodeId id, const KeyRange& range,
 
 std::optional<size_t> pack_rows(NodeSource& source, const Branch& branch, const KeyRange& range,
                                 std::string& packed) {
-  RowWriter rows(packed);
+  RowWriter rows(packed, RowWriter::Origins::kKept);
   const bool is_complete = for_each_leaf(source, branch.root, range, [&](const Node& leaf) {
     rows.add_leaf(leaf, range.low, range.high, Direction::kForwards);
   });

@@ -20,7 +20,7 @@ Draft::Draft() {
 size_t Draft::encoded_size(const Row& row) {
   RT_CHECK(row.key.size() <= kMaxRowKeyBytes && row.value.size() <= kMaxRowValueBytes);
   return varint_size(tag(row.key.size(), row.expiry)) + row.key.size() +
-         (row.expiry != kNoExpiry ? varint_size(row.expiry) : 0) + row.value.size();
+         (row.expiry != kNoExpiry ? expiry_size(row.expiry, row.origin) : 0) + row.value.size();
 }
 
 void Draft::add(std::string_view prefix, const Node::Entry& entry) {
@@ -28,7 +28,8 @@ void Draft::add(std::string_view prefix, const Node::Entry& entry) {
   slots_.push_back({.at = bytes_.size(),
                     .key_size = static_cast<uint32_t>(prefix.size() + entry.suffix.size()),
                     .value_size = static_cast<uint32_t>(entry.value.size()),
-                    .expiry = entry.expiry});
+                    .expiry = entry.expiry,
+                    .origin = entry.origin});
   bytes_.append(prefix).append(entry.suffix).append(entry.value);
   slots_[index].encoded_size = encoded_before(index) + encoded_size((*this)[index]);
 }

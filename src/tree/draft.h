@@ -32,7 +32,7 @@ class Draft {
  public:
   Draft();
 
-  void add(const Row& row) { add(row.key, {"", row.value, row.expiry}); }
+  void add(const Row& row) { add(row.key, {"", row.value, row.expiry, row.origin}); }
   // The node's entries in [begin, end).
   void add(const Node& node, size_t begin, size_t end);
   void add_children(std::span<const Node* const> children);
@@ -42,7 +42,7 @@ class Draft {
   Row operator[](size_t index) const {
     const Slot& slot = slots_[index];
     const char* key = bytes_.data() + slot.at;
-    return {{key, slot.key_size}, {key + slot.key_size, slot.value_size}, slot.expiry};
+    return {{key, slot.key_size}, {key + slot.key_size, slot.value_size}, slot.expiry, slot.origin};
   }
   // The size of the entries in [begin, end) once encoded, if they shared no prefix.
   size_t encoded_size(size_t begin, size_t end) const {
@@ -61,6 +61,7 @@ class Draft {
     uint32_t key_size;
     uint32_t value_size;
     uint64_t expiry;
+    Origin origin;
     // The total for this entry and all before it.
     size_t encoded_size;
   };

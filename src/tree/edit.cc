@@ -198,8 +198,8 @@ bool Edit::put(Branch& branch, const Row& row) {
   const bool replaces = leaf->key_is(index, row.key);
   const bool appends = leaf->right() == kNoNode && index == leaf->count();
 
-  const Siblings written =
-      write_change(nodes_, *leaf, {index, replaces, row}, appends ? Fill::kTight : Fill::kEven);
+  const Siblings written = note_thinning(*leaf, write_change(nodes_, *leaf, {index, replaces, row},
+                                                             appends ? Fill::kTight : Fill::kEven));
   row_change_ += replaces ? 0 : 1;
   if (leaves_parent_unchanged(*leaf, written)) return true;
   install(nodes_, branch, ancestors_of_last(path), written);
@@ -214,8 +214,9 @@ bool Edit::erase(Branch& branch, std::string_view key) {
   const size_t index = leaf->lower_bound(key);
   if (!leaf->key_is(index, key)) return true;
   --row_change_;
-  return install_shrunken(nodes_, branch, path,
-                          write_change(nodes_, *leaf, {.index = index, .removes = true}));
+  return install_shrunken(
+      nodes_, branch, path,
+      note_thinning(*leaf, write_change(nodes_, *leaf, {.index = index, .removes = true})));
 }
 
 bool Edit::repack(Branch& branch, const KeyRange& range) {
@@ -251,6 +252,16 @@ bool Edit::fit_in_place(const Branch& branch, const Node& leaf,
 void Edit::add_in_place(const Node& leaf, const Splice& change) {
   in_place_.push_back({leaf.id(), nodes_.new_version(), change});
   row_change_ += (change.adds ? 1 : 0) - (change.removes ? 1 : 0);
+  if (!change.removes) return;
+  const size_t size_after = NodeBuilder::size_after(leaf, change).value_or(leaf.size());
+  thinned_bytes_ += leaf.size() - std::min<size_t>(leaf.size(), size_after);
+}
+
+Siblings Edit::note_thinning(const Node& leaf, Siblings written) {
+  if (written.size() == 1 && written.front()->size() < leaf.size()) {
+    thinned_bytes_ += leaf.size() - written.front()->size();
+  }
+  return written;
 }
 
 bool Edit::put_sorted(Branch& branch, std::string_view packed) {
@@ -284,7 +295,8 @@ std::optional<std::string> Edit::put_sorted(Branch& branch, std::string_view pac
     // part of a bulk load.
     const bool loads = appends || draft.count() >= 2 * leaf->count();
     install(nodes_, branch, ancestors_of_last(path),
-            write_nodes(nodes_, Frame::of(*leaf), draft, loads ? Fill::kTight : Fill::kEven));
+            note_thinning(*leaf, write_nodes(nodes_, Frame::of(*leaf), draft,
+                                             loads ? Fill::kTight : Fill::kEven)));
     row_change_ += static_cast<int64_t>(draft.count() - leaf->count());
   }
   return branch.range.high;
@@ -334,17 +346,28 @@ bool Edit::erase_expired_in_leaf(Branch& branch, std::string_view low, std::stri
   }
   if (expired.empty()) return true;
   for (const size_t index : expired) {
-    if (takes_notes()) note({RowChange::Kind::kExpire, {.key = leaf->key_at(index)}}, leaf);
+    if (takes_notes()) {
+      note({RowChange::Kind::kExpire, {.key = leaf->key_at(index)}}, leaf);
+    } else if (expiry_observer_ != nullptr) {
+      expiry_observer_->note_expiry(*leaf, index);
+    }
   }
   row_change_ -= std::ssize(expired);
-  return install_shrunken(nodes_, branch, path, write_without(nodes_, *leaf, expired));
+  return install_shrunken(nodes_, branch, path,
+                          note_thinning(*leaf, write_without(nodes_, *leaf, expired)));
 }
 
 bool Edit::erase_range(Branch& branch, const KeyRange& range, uint64_t now_ms) {
   nodes_.release_replaced();
   size_t rows = 0;
   const auto count = [&](const Node& leaf) {
-    rows += leaf.count_below(range.high) - leaf.lower_bound(range.low);
+    const size_t begin = leaf.lower_bound(range.low);
+    const size_t end = leaf.count_below(range.high);
+    rows += end - begin;
+    if (expiry_observer_ == nullptr || !leaf.summary().has_expired_rows(now_ms)) return;
+    for (const size_t index : expired_rows(leaf, begin, end, now_ms, kAllRows)) {
+      expiry_observer_->note_expiry(leaf, index);
+    }
   };
   if (!for_each_leaf(nodes_, branch.root, range, count)) return false;
   if (observer_ != nullptr) observer_->note_erasure(nodes_, branch, range);
@@ -367,7 +390,8 @@ bool Edit::erase_range(Branch& branch, const KeyRange& range, uint64_t now_ms) {
   if (leaf.count_below(range.high) - begin < rows) return drop_range(branch, range);
   Indexes erased(rows);
   std::iota(erased.begin(), erased.end(), begin);
-  return install_shrunken(nodes_, branch, path, write_without(nodes_, leaf, erased));
+  return install_shrunken(nodes_, branch, path,
+                          note_thinning(leaf, write_without(nodes_, leaf, erased)));
 }
 
 bool Edit::drop_range(Branch& branch, const KeyRange& range) {

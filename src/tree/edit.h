@@ -24,6 +24,7 @@
 #include "base/features.h"
 #include "tree/branch.h"
 #include "tree/changes.h"
+#include "tree/reshape.h"
 #include "tree/row_changes.h"
 #include "tree/workspace.h"
 
@@ -51,6 +52,13 @@ class RowObserver {
   virtual void note(const RowChange& change, const Node* leaf) = 0;
   // All the range's leaves are in memory.
   virtual void note_erasure(NodeSource& nodes, const Branch& branch, const KeyRange& range) = 0;
+};
+
+// Is shown each row that is about to be erased, and has expired.
+class ExpiryObserver {
+ public:
+  virtual ~ExpiryObserver() = default;
+  virtual void note_expiry(const Node& leaf, size_t index) = 0;
 };
 
 class Edit final : public NodeSource {
@@ -129,27 +137,38 @@ class Edit final : public NodeSource {
   // All three also tell the observer, however many changes there are.
   void observe_with(RowObserver& observer) { observer_ = &observer; }
   bool takes_notes() const { return observer_ != nullptr || lists_changes(); }
+  void observe_expiries_with(ExpiryObserver& observer) { expiry_observer_ = &observer; }
   void note(const RowChange& change, const Node* leaf = nullptr) {
+    if (change.kind == RowChange::Kind::kExpire && expiry_observer_ != nullptr && leaf != nullptr) {
+      expiry_observer_->note_expiry(*leaf, leaf->lower_bound(change.row.key));
+    }
     if (observer_ != nullptr) observer_->note(change, leaf);
     if (lists_changes()) append_change(*change_list_, change);
   }
 
   // Rows added less rows erased, so far.
   int64_t row_change() const { return row_change_; }
+  // By how much erased and shortened rows have thinned the leaves that remain. `erase_expired`,
+  // which is for a group's own rows, does not count.
+  uint64_t thinned_bytes() const { return thinned_bytes_; }
   // All that has been done, to be committed as one.
   Changes finish() const;
 
  private:
   std::optional<std::string> put_sorted(Branch& branch, std::string_view packed, bool may_stop);
+  // Returns `written`, which are the nodes that replace the leaf.
+  Siblings note_thinning(const Node& leaf, Siblings written);
 
   Workspace nodes_;
   const bool is_bounded_;
   bool stops_loads_ = is_bounded_;
   LeafChanges in_place_;
   int64_t row_change_ = 0;
+  uint64_t thinned_bytes_ = 0;
   std::string* change_list_ = nullptr;
   const KeptRows* kept_ = nullptr;
   RowObserver* observer_ = nullptr;
+  ExpiryObserver* expiry_observer_ = nullptr;
 };
 
 }  // namespace roamtree::tree

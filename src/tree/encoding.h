@@ -96,6 +96,39 @@ inline uint64_t read_sound_varint(const char*& from) {
   }
 }
 
+// Where a row's expiry time came from. It is stored as so many needless bytes at the end of that
+// time's varint, which earlier releases read past. Only the row's own group has a use for it, and
+// kUnknown is never wrong.
+enum class Origin : uint8_t {
+  // It may have been loaded, or have been changed since it was given.
+  kUnknown,
+  // From a time to live. It is still the time that was given (group/given_ends.h).
+  kGiven,
+  // From a time to live, but changed since.
+  kMoved,
+  // As kUnknown, but moved ahead since any load (group/loaded_ends.h).
+  kLoadedAndMoved,
+};
+inline constexpr Origin kLastOrigin = Origin::kLoadedAndMoved;
+
+constexpr size_t expiry_size(uint64_t expiry, Origin origin) {
+  const size_t size = varint_size(expiry) + static_cast<size_t>(origin);
+  return size <= kMaxVarintBytes ? size : varint_size(expiry);
+}
+
+inline char* put_expiry(char* to, uint64_t expiry, Origin origin) {
+  char* const end = to + expiry_size(expiry, origin);
+  for (to = put_varint(to, expiry); to != end; *to++ = 0) to[-1] |= static_cast<char>(0x80);
+  return end;
+}
+
+// `size` is that of the varint from which the time was read.
+constexpr Origin origin_of(uint64_t expiry, size_t size) {
+  const size_t needless = size - varint_size(expiry);
+  return needless <= static_cast<size_t>(kLastOrigin) ? static_cast<Origin>(needless)
+                                                      : Origin::kUnknown;
+}
+
 inline size_t shared_prefix_size(std::string_view a, std::string_view b) {
   const size_t most = std::min(a.size(), b.size());
   size_t size = 0;

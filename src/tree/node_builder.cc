@@ -13,7 +13,7 @@ std::string_view common_prefix(const Draft& draft, size_t begin, size_t end) {
 char* put_entry(char* to, const Row& row, size_t prefix_size) {
   to = put_varint(to, Draft::tag(row.key.size(), row.expiry));
   to = put_bytes(to, row.key.substr(prefix_size));
-  if (row.expiry != kNoExpiry) to = put_varint(to, row.expiry);
+  if (row.expiry != kNoExpiry) to = put_expiry(to, row.expiry, row.origin);
   return put_bytes(to, row.value);
 }
 

@@ -5,12 +5,15 @@
 namespace roamtree::tree {
 namespace {
 
+using Origins = RowWriter::Origins;
+
 // The most bytes that a row's three sizes take: those of its shared prefix, its suffix and its
 // value.
 constexpr size_t kMaxSizesBytes = 3 + 3 + 3;
 
 // All that comes before a row's key. `row.suffix` is the part that follows the `shared` bytes.
-[[gnu::always_inline]] inline char* put_sizes(char* to, size_t shared, const Node::Entry& row) {
+[[gnu::always_inline]] inline char* put_sizes(char* to, size_t shared, const Node::Entry& row,
+                                              Origins origins) {
   const bool expires = row.expiry != kNoExpiry;
   const size_t tag = row.suffix.size() << 1 | (expires ? 1 : 0);
   if ((shared | tag | row.value.size()) < 0x80) [[likely]] {
@@ -20,11 +23,13 @@ constexpr size_t kMaxSizesBytes = 3 + 3 + 3;
   } else {
     to = put_varint(put_varint(put_varint(to, shared), tag), row.value.size());
   }
-  return expires ? put_varint(to, row.expiry) : to;
+  if (!expires) return to;
+  return origins == Origins::kKept ? put_expiry(to, row.expiry, row.origin)
+                                   : put_varint(to, row.expiry);
 }
 
-char* put_row(char* to, size_t shared, const Node::Entry& row) {
-  return put_bytes(put_bytes(put_sizes(to, shared, row), row.suffix), row.value);
+char* put_row(char* to, size_t shared, const Node::Entry& row, Origins origins) {
+  return put_bytes(put_bytes(put_sizes(to, shared, row, origins), row.suffix), row.value);
 }
 
 // The next two functions take bytes of a node, and may read into its slack (Node::kSlackBytes),
@@ -45,7 +50,8 @@ size_t shared_in_node(std::string_view a, std::string_view b) {
 }
 
 // Writes the entries that follow `start`, in whichever direction leads to `last`.
-char* put_following_rows(char* to, Node::Entries entries, size_t start, size_t last) {
+char* put_following_rows(char* to, Node::Entries entries, size_t start, size_t last,
+                         Origins origins) {
   const size_t step = last < start ? SIZE_MAX : 1;
   std::string_view previous = entries[start].suffix;
   for (size_t index = start; index != last;) {
@@ -54,7 +60,7 @@ char* put_following_rows(char* to, Node::Entries entries, size_t start, size_t l
     const size_t shared = shared_in_node(previous, entry.suffix);
     previous = entry.suffix;
     entry.suffix.remove_prefix(shared);
-    to = put_sizes(to, entries.prefix_size + shared, entry);
+    to = put_sizes(to, entries.prefix_size + shared, entry, origins);
     to = put_node_bytes(put_node_bytes(to, entry.suffix), entry.value);
   }
   return to;
@@ -76,7 +82,7 @@ void RowWriter::add(const Row& row) {
   const size_t shared = shared_prefix_size(last_key(), row.key);
   const std::string_view suffix = row.key.substr(shared);
   char* to = extend(out_, kMaxSizesBytes + kMaxVarintBytes + suffix.size() + row.value.size());
-  trim(out_, put_row(to, shared, {suffix, row.value, row.expiry}));
+  trim(out_, put_row(to, shared, {suffix, row.value, row.expiry, row.origin}, origins_));
   remember(shared, suffix);
   ++count_;
 }
@@ -99,8 +105,9 @@ bool RowWriter::add_leaf(const Node& leaf, size_t begin, std::string_view high, 
   remember(prefix.size(), entry.suffix);
   char* to = extend(out_, prefix.size() + leaf.entry_bytes(lowest, lowest + count) +
                               count * kMaxSizesBytes + Node::kSlackBytes);
-  to = put_row(to, known, {last_key().substr(known), entry.value, entry.expiry});
-  trim(out_, put_following_rows(to, leaf.all_entries(), start, last));
+  to = put_row(to, known, {last_key().substr(known), entry.value, entry.expiry, entry.origin},
+               origins_);
+  trim(out_, put_following_rows(to, leaf.all_entries(), start, last, origins_));
   remember(prefix.size(), leaf.entry_at(last).suffix);
   count_ += count;
   return count == end - begin;
@@ -117,7 +124,8 @@ std::optional<Row> RowReader::next() {
   put_bytes(key_.data() + row.shared, row.suffix_and_value.substr(0, row.suffix_size));
   return Row{{key_.data(), row.shared + row.suffix_size},
              row.suffix_and_value.substr(row.suffix_size),
-             row.expiry};
+             row.expiry,
+             row.origin};
 }
 
 std::optional<size_t> count_sorted_rows(std::string_view packed) {

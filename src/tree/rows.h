@@ -21,8 +21,12 @@ inline constexpr size_t kAllRows = std::numeric_limits<size_t>::max();
 
 class RowWriter {
  public:
+  // Only rows that go from one group's tree to another's keep their origins (encoding.h).
+  enum class Origins { kDropped, kKept };
+
   // Appends to `out`, which must outlive the writer.
-  explicit RowWriter(std::string& out) : out_(out) {}
+  explicit RowWriter(std::string& out, Origins origins = Origins::kDropped)
+      : out_(out), origins_(origins) {}
 
   // The row must be within kMaxRowKeyBytes and kMaxRowValueBytes.
   void add(const Row& row);
@@ -45,6 +49,7 @@ class RowWriter {
   void remember(size_t shared, std::string_view suffix);
 
   std::string& out_;
+  Origins origins_;
   size_t count_ = 0;
   size_t key_size_ = 0;
   std::array<char, kMaxRowKeyBytes> key_;
@@ -60,6 +65,7 @@ class PackedRowReader {
     uint64_t suffix_size = 0;
     std::string_view suffix_and_value;
     uint64_t expiry = kNoExpiry;
+    Origin origin = Origin::kUnknown;
   };
 
   explicit PackedRowReader(std::string_view packed) : rest_(packed) {}
@@ -70,8 +76,9 @@ class PackedRowReader {
     uint64_t tag = 0;
     uint64_t value_size = 0;
     row.expiry = kNoExpiry;
+    row.origin = Origin::kUnknown;
     const bool complete = take_size(row.shared) && take_size(tag) && take_size(value_size) &&
-                          ((tag & 1) == 0 || take_size(row.expiry));
+                          ((tag & 1) == 0 || take_expiry(row));
     row.suffix_size = tag >> 1;
     malformed_ = !complete || row.shared > key_size_ ||
                  row.suffix_size > kMaxRowKeyBytes - row.shared || value_size > kMaxRowValueBytes ||
@@ -90,6 +97,13 @@ class PackedRowReader {
     }
     size = static_cast<uint8_t>(rest_.front());
     rest_.remove_prefix(1);
+    return true;
+  }
+
+  [[gnu::always_inline]] bool take_expiry(Packed& row) {
+    const size_t before = rest_.size();
+    if (!take_size(row.expiry)) return false;
+    row.origin = origin_of(row.expiry, before - rest_.size());
     return true;
   }
 

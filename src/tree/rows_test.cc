@@ -107,5 +107,29 @@ TEST(Rows, OfALeafSurviveEverySizeAroundItsSlack) {
   }
 }
 
+TEST(Rows, HaveTheirOriginsOnlyIfTheWriterKeepsThem) {
+  using enum RowWriter::Origins;
+  for (const Origin origin :
+       {Origin::kUnknown, Origin::kGiven, Origin::kMoved, Origin::kLoadedAndMoved}) {
+    for (const uint64_t expiry : {uint64_t{1}, uint64_t{128}, kLatestExpiryMs, UINT64_MAX}) {
+      const std::vector<Row> rows = {{"a", "v", expiry, origin}, {"b", "", expiry, origin}};
+      const NodeRef leaf = Node::parse(Node::lone_leaf({}, rows)->bytes());
+      ASSERT_TRUE(leaf);
+      for (const RowWriter::Origins origins : {kDropped, kKept}) {
+        std::string packed;
+        RowWriter(packed, origins).add_leaf(*leaf, "", "", Direction::kForwards);
+        RowReader reader(packed);
+        // The longest varint has no room for one.
+        const bool is_kept = origins == kKept && expiry != UINT64_MAX;
+        for (const Row& row : rows) {
+          const Row read = reader.next().value();
+          EXPECT_EQ(read, row);
+          EXPECT_EQ(read.origin, is_kept ? origin : Origin::kUnknown);
+        }
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace roamtree::tree

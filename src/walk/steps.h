@@ -40,6 +40,8 @@ struct StepView {
   Bounds bounds;
 
   bool writes() const { return kind <= StepKind::kTouch; }
+  // Whether it does and answers the same, whatever its key holds.
+  bool is_blind() const { return kind == StepKind::kPut || kind == StepKind::kErase; }
   bool has_value() const { return kind <= StepKind::kPut || kind == StepKind::kExpect; }
   bool has_ttl() const { return writes() && kind != StepKind::kErase; }
   bool operator==(const StepView&) const = default;

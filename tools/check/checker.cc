@@ -9,6 +9,7 @@
 #include "base/keys.h"
 #include "check/call_rules.h"
 #include "check/clash.h"
+#include "check/hints.h"
 #include "check/joint_build.h"
 #include "check/joint_search.h"
 #include "check/naming.h"
@@ -34,6 +35,10 @@ constexpr std::array<Guess, 9> kGuesses = {{{8, 1000, true},
                                             {2, 1000},
                                             {16, 300}}};
 
+// Most writes can be read as soon as a server has carried them out, but some wait for leases to
+// end.
+constexpr std::array<Duration, 3> kDelaysOfHints = {0s, 500ms, 1min};
+
 std::optional<Violation> check_key(const History& history, std::string_view name,
                                    const KeyHistory& key, const CheckSettings& settings) {
   const SearchResult quick = find_order(key, std::min(kQuickSearchSteps, settings.steps_per_key));
@@ -54,15 +59,32 @@ std::optional<Violation> check_key(const History& history, std::string_view name
                                describe(thorough.stuck_at))};
 }
 
-std::optional<Violation> check_together(const History& history, JointHistory keys,
-                                        const CheckSettings& settings) {
+bool some_guess_finds_an_order(const History& history, const JointHistory& keys, uint64_t steps) {
+  return std::ranges::any_of(
+      kGuesses, [&](Guess guess) { return has_likely_order(history, keys, guess, steps); });
+}
+
+std::optional<Violation> check_together(const History& history, std::span<const Request> requests,
+                                        JointHistory keys, const CheckSettings& settings) {
+  std::vector<JointHistory> hinted;
+  for (const Duration delay : kDelaysOfHints) {
+    std::optional<JointHistory> one = narrowed_by_hints(history, requests, keys, delay);
+    if (one) hinted.push_back(std::move(*one));
+  }
+  auto narrowed = hinted.begin();
   settle_sole_writers(keys);
   SearchResult result;
-  for (const uint64_t steps :
-       {std::min(kQuickJointSearchSteps, settings.steps_per_key), settings.steps_per_key}) {
-    for (const Guess guess : kGuesses) {
-      if (has_likely_order(history, keys, guess, steps)) return std::nullopt;
+  // Each round has more steps, so that no guess takes long while another would soon succeed.
+  for (const uint64_t most : {kQuickJointSearchSteps, 10 * kQuickJointSearchSteps, UINT64_MAX}) {
+    const uint64_t steps = std::min(most, settings.steps_per_key);
+    // A longer delay helps only where a shorter one leaves no order.
+    for (; narrowed != hinted.end(); ++narrowed) {
+      if (some_guess_finds_an_order(history, *narrowed, steps)) return std::nullopt;
+      const Answer answer = find_order(*narrowed, steps).answer;
+      if (answer == Answer::kPossible) return std::nullopt;
+      if (answer == Answer::kGaveUp) break;
     }
+    if (some_guess_finds_an_order(history, keys, steps)) return std::nullopt;
     result = find_order(keys, steps);
     if (result.answer == Answer::kPossible) return std::nullopt;
     if (const auto witness = find_witness(keys, result.stuck_at, result.suspects)) {
@@ -71,6 +93,7 @@ std::optional<Violation> check_together(const History& history, JointHistory key
     if (result.answer == Answer::kImpossible) {
       return name_violation(history, keys, only_keys(keys, result.suspects));
     }
+    if (steps == settings.steps_per_key) break;
   }
   return Violation{
       Rule::kUndecided,
@@ -159,7 +182,7 @@ Verdict check_history(const History& history, const CheckSettings& settings) {
     if (!full() && !key.joint_id) note(check_key(history, name, key.history, settings));
     if (has_final_reads) note(check_read_at_last(history, name, key.history, joint_writes));
   }
-  if (!full()) note(check_together(history, std::move(joint), settings));
+  if (!full()) note(check_together(history, requests, std::move(joint), settings));
   put_in_order(history, verdict.violations);
   if (full()) verdict.violations.resize(settings.max_violations);
   return verdict;

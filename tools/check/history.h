@@ -1,5 +1,5 @@
-// A history: what clients sent and got back, and nothing about what servers did. Its form in a file
-// is in docs/formats/history.md.
+// A history: what clients sent and got back, and no claim about what servers did. Its form in a
+// file is in docs/formats/history.md.
 //
 // All times come from one clock. A call precedes another only if it ends strictly before the other
 // starts. A history must hold every write to the keys that it mentions; the order of calls is free.
@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/keys.h"
 #include "roamtree/client.h"
 
 namespace roamtree::check {
@@ -90,6 +91,12 @@ struct Findings {
   bool operator==(const Findings&) const = default;
 };
 
+// A server has carried out a write, as far as that concerns these keys.
+struct Effect {
+  KeyRange keys;
+  Instant at;
+};
+
 // One call of the client library.
 struct Call {
   uint64_t client = 0;
@@ -128,6 +135,8 @@ struct Call {
   // Its value is also an add's sum, and its rows are also those that were taken or claimed.
   Result result{.outcome = Outcome::kUnknown};
   Findings findings;
+  // Only a hint (hints.h), which no file has: what the servers made of this call's write.
+  std::optional<std::vector<Effect>> effects;
 };
 
 // Whether the call is of a kind that may name several keys at once, or compute what it writes. The

@@ -158,7 +158,7 @@ const Part* MoveFinder::only_blamed_part(const JointAccess& access) const {
 }
 
 // An optional change to one key can wait until just before the next access that it matters to.
-bool MoveFinder::is_useful(KeyId key, const Cell& next, std::optional<uint32_t> maker) const {
+bool MoveFinder::is_useful(KeyId key, const Cell& next, std::optional<uint32_t> maker) {
   const Cell& now = order_.cell(key);
   if (next == now) return false;
   if (next.expiry <= order_.horizon() && now.expiry > order_.horizon() &&
@@ -169,6 +169,7 @@ bool MoveFinder::is_useful(KeyId key, const Cell& next, std::optional<uint32_t> 
   bool useful = false;
   order_.for_each_open(key, [&](uint32_t index, const Part& part) {
     if (useful || index == maker) return;
+    ++work_;
     const std::optional<Cell> with = history_.after(part, next);
     if (!with) return;
     const std::optional<Cell> without = history_.after(part, now);

@@ -66,7 +66,7 @@ class MoveFinder {
   void reach(KeyId key);
   void consider(uint32_t index);
   const Part* only_blamed_part(const JointAccess& access) const;
-  bool is_useful(KeyId key, const Cell& next, std::optional<uint32_t> maker) const;
+  bool is_useful(KeyId key, const Cell& next, std::optional<uint32_t> maker);
   bool is_asked_for(const Part& write) const;
   void drop_repeats();
   Rank rank_of(const Move& move) const;

@@ -331,6 +331,8 @@ struct Shape {
   double travelling = 0.08;
   // Zero for a new value in every write.
   size_t values = 0;
+  // Those of a call that travels are wrong, since they name all keys.
+  bool has_hints = false;
 };
 
 // What a correct index could have done.
@@ -347,6 +349,7 @@ class TrueHistory {
       const bool unknown = !is_read(call) && random.chance(shape.unknown);
       if (!unknown || random.chance(0.5)) execute(call, index_);
       if (unknown) {
+        if (shape.has_hints) call.effects.emplace(call.result.ok() ? 1 : 0, Effect{{}, now});
         if (random.chance(0.2)) call.end = kNever;
         call.result = {kUnknown};
         call.findings = {};
@@ -460,6 +463,58 @@ TEST(JointSearchTest, AgreesWithBruteForce) {
   }
   EXPECT_GT(violated, kRounds / 5);
   EXPECT_LT(violated, kRounds * 4 / 5);
+}
+
+TEST(JointSearchTest, NoHintChangesAVerdict) {
+  Random random(3);
+  for (int round = 0; round < 500; ++round) {
+    const Shape shape{.calls = 3 + random.below(7),
+                      .keys = 2 + random.below(4),
+                      .spread = random.below(3),
+                      .unknown = 0.5,
+                      .has_hints = true};
+    TrueHistory truth(shape, random);
+    for (Call& call : truth.history.calls) {
+      if (call.result.outcome != kUnknown && random.chance(0.2)) truth.falsify(call);
+      if (random.chance(0.3))
+        call.effects.emplace(random.below(2), Effect{{}, Instant(1ms * random.below(12))});
+    }
+    ASSERT_EQ(check_history(truth.history).ok(), BruteForce(truth.history, shape.keys).possible())
+        << text_of(truth.history);
+  }
+}
+
+// A client whose timeout is shorter than a round trip learns the outcome of few of its writes. To
+// tell from some counters which of its batches ran is a problem of subset sums.
+TEST(JointSearchTest, HintsDecideWhichUnknownBatchesRan) {
+  constexpr size_t kCounters = 8;
+  Random random(4);
+  History history;
+  Index index;
+  for (int turn = 1; turn <= 400; ++turn) {
+    const bool reads = turn % 40 == 0;
+    Call call{
+        .kind = Kind::kAtomic, .start = Instant(10ms * turn), .end = Instant(10ms * turn + 2ms)};
+    for (size_t key = 0; key < kCounters; ++key) {
+      const Increment increment{1 + static_cast<int64_t>(random.below(100))};
+      if (reads) {
+        call.steps.push_back({CallStep::kGet, key_name(key)});
+      } else if (call.steps.empty() || random.chance(0.5)) {
+        call.steps.push_back(
+            {.kind = CallStep::kAdd, .key = key_name(key), .increment = increment});
+      }
+    }
+    const bool runs = reads || random.chance(0.5);
+    if (runs) execute(call, index);
+    if (!reads) {
+      call.result = {kUnknown};
+      call.findings = {};
+      call.effects.emplace(runs ? 1 : 0, Effect{{}, call.end});
+    }
+    history.calls.push_back(std::move(call));
+  }
+  const Verdict verdict = check_history(history, {.steps_per_key = 20'000});
+  ASSERT_TRUE(verdict.ok()) << describe(verdict.violations.front(), history);
 }
 
 // Each hold ended just before its key was written again, which only the end of a long scan shows.

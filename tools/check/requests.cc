@@ -97,6 +97,8 @@ class Merger {
       const uint32_t first = attempts.front();
       requests_.push_back(alone(first));
       const auto repeats = [&](uint32_t index) { return same_request(at(index), at(first)); };
+      std::copy_if(attempts.begin() + 1, attempts.end(),
+                   std::back_inserter(requests_.back().repeats), repeats);
       requests_.back().retried = std::erase_if(attempts, repeats) > 1;
     }
     if (requests_.size() == before + 1) return;

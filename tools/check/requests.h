@@ -21,6 +21,8 @@ struct Request {
   // Unless zero, different requests were made with one ID and none was answered. They have this
   // number, and at most one of them takes effect.
   uint32_t rivalry = 0;
+  // If no call was answered: the later ones, which repeated `call`.
+  std::vector<uint32_t> repeats;
 };
 
 // Uses the calls with these indexes. Adds a violation wherever the calls that share a request ID

@@ -151,22 +151,20 @@ TEST(DISABLED_LargerFive, ATokenAndTwoDisks) {
 }
 
 // A member in transit counts as a fifth vote, so two empty disks do not stop these groups.
-TEST(DISABLED_LargerFive, TwoEmptyDisksDuringADemotion) {
+TEST(DISABLED_LargerFive, TwoEmptyDisksDuringTwoDemotions) {
   expect_safe({.voters = kFive,
-               .budget = {.changes = 1, .evident_losses = 2},
-               .opening = "A begins to demote E\nA sends its log to B\nA sends its log to C\n"
-                          "A sends its log to D\nA finishes the change\nA sends its log to E\n"
-                          "A sends its log to B\nB restarts with an empty disk\n"
-                          "A restarts with an empty disk"});
+               .fragile = A | B,
+               .budget = {.changes = 2, .evident_losses = 2},
+               .opening = "A begins to demote E\nA sends its log to B\nA sends its log to C"});
 }
 
 TEST(DISABLED_LargerFive, TwoEmptyDisksAfterAPromotionWasAbandoned) {
   expect_safe({.voters = A | B | C | D,
                .demoted = E,
-               .budget = {.campaigns = 1, .changes = 1, .evident_losses = 2},
+               .fragile = B | C,
+               .budget = {.campaigns = 1, .changes = 2, .evident_losses = 2},
                .opening = "A begins to promote E\nB stands for election\nB gets the vote of C\n"
-                          "B gets the vote of D\nB becomes leader\nB sends its log to C\n"
-                          "B restarts with an empty disk\nC restarts with an empty disk"});
+                          "B gets the vote of D\nB becomes leader\nB sends its log to C"});
 }
 
 TEST(DISABLED_LargerFive, ATwinThatRestartsAndAnotherDisk) {

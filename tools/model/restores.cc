@@ -151,7 +151,7 @@ class Model {
       case Stage::kRelease:
         return bar(state, job, /*releases=*/true) ? Stage::kDrop : Stage::kGone;
       default:
-        finish(state, process, backup::with_job_ended(record, job.fence()));
+        finish(state, process, backup::with_job_ended(record, job.fence(), /*now_ms=*/0));
         return Stage::kGone;
     }
   }

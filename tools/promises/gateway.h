@@ -127,7 +127,9 @@ inline void send_to_gateway(Call c) {
   std::lock_guard held(to.lock);
   if (to.fd < 0) to.open();
   if (to.fd < 0) return answer(c, {Outcome::kRefused});
-  if (to.waiting.size() > 50) return c.flags += 'n', answer(c, {Outcome::kRefused});
+  // A probe is always sent, or the recorder's own refusal would pass for the cluster's.
+  if (to.waiting.size() > 50 && !c.key.ends_with('!'))
+    return c.flags += 'n', answer(c, {Outcome::kRefused});
   to.waiting.push_back(c);
   to.write(command_for(c));
 }

@@ -16,9 +16,11 @@ class Wait(NamedTuple):
     groups: list[int]  # Those that docs/failures.md lets wait.
     homes: dict[str, int | None]  # Each surveyed key's group before the fault.
     outages: list[dict]  # As `status` lists them, which shows the keys that have moved since.
+    other_cause: str = ""  # Any other group may wait too, if `status` gives this cause for it.
 
     def excuses(self, name: str) -> bool:
         key = key_of(name)
+        groups = self.groups + [o["group"] for o in self.outages if o["cause"] == self.other_cause]
         for outage in self.outages:
             if any(r["from"] <= key and (not r["to"] or key < r["to"]) for r in outage["ranges"]):
                 # Keys that move to a waiting group, or that it has pinned, wait with it.
@@ -27,8 +29,8 @@ class Wait(NamedTuple):
                     if outage["cause"] in ("move_stuck", "pinned")
                     else []
                 )
-                return any(int(group) in self.groups for group in [outage["group"], *awaited])
-        return self.homes.get(name) in self.groups
+                return any(int(group) in groups for group in [outage["group"], *awaited])
+        return self.homes.get(name) in groups
 
 
 if __name__ == "__main__":

@@ -115,6 +115,27 @@ class AtomicStory : public testing::Test {
     });
   }
 
+  // Gives the keys under "x" to a group whose time is so far behind that of the keys under "a".
+  // That must be under a second, or the time is relabelled.
+  void let_a_group_fall_behind(Duration by) {
+    const pb::Directory::Group deciding = cluster.listing_of(cluster.owner_of("a"));
+    std::vector<Host*> paused;
+    for (const GroupId group : cluster.data_groups()) {
+      paused.clear();
+      for (const uint64_t id : cluster.listing_of(group).members()) {
+        if (!names(deciding, PeerId{id})) paused.push_back(&cluster.server(PeerId{id}).host());
+      }
+      if (paused.size() < 2) continue;
+      ASSERT_TRUE(cluster.owner_of("x") == group || cluster.move({"x", "y"}, group).empty());
+      break;
+    }
+    ASSERT_GE(paused.size(), 2);
+    for (Host* host : paused) host->freeze();
+    cluster.wait(by);
+    for (Host* host : paused) host->resume();
+    cluster.wait(10s);
+  }
+
   Cluster cluster;
   SimulatedClient& alice = cluster.add_client();
   SimulatedClient& bob = cluster.add_client();

@@ -157,6 +157,7 @@ class Cluster {
   World world_;
   Interceptor interceptor_;
   check::History history_;
+  WriteTrace trace_{world_.scheduler, history_};
   pb::Directory directory_;
   std::function<void(SimulatedServer&)> watch_;
   // When the wall clock of a server was first wrong.

@@ -241,6 +241,12 @@ bool Nemesis::may_be_second_casualty(const SimulatedServer& server) {
       const auto status = cluster.server(member).status_of(GroupId{group.id()});
       if (!status || status->role == raft::Role::kRecovering) return false;
       if (status->membership.fewest_copies() == raft::kFewestVoters) return false;
+      // A third member that is being demoted has failed already, and its vote is about to go.
+      const PeerId leaving = status->membership.leaving;
+      if (status->membership.is_demoted(leaving) && leaving != first.id() &&
+          leaving != server.id()) {
+        return false;
+      }
     }
   }
   struck_["second casualty"]++;

@@ -17,11 +17,12 @@ constexpr Duration kLongestCall = 10min;
 
 }  // namespace
 
-SimulatedClient::SimulatedClient(World& world, check::History& history, uint64_t number,
-                                 client::EngineSettings initial_settings)
+SimulatedClient::SimulatedClient(World& world, check::History& history, WriteTrace& trace,
+                                 uint64_t number, client::EngineSettings initial_settings)
     : settings(std::move(initial_settings)),
       scheduler_(world.scheduler),
       history_(history),
+      trace_(trace),
       number_(number),
       host_(world.fabric.add_host(fmt::format("client{}", number))),
       random_(world.random.next()) {
@@ -66,7 +67,9 @@ const std::optional<Result>& SimulatedClient::begin(Call call) {
 
 void SimulatedClient::submit_after(size_t callbacks, size_t index, Timeout timeout,
                                    client::Engine::Callback done) {
-  if (callbacks == 0) return submit(history_.calls[index], timeout, std::move(done));
+  if (callbacks == 0) {
+    return trace_.follow(index, [&] { submit(history_.calls[index], timeout, std::move(done)); });
+  }
   engine_->get("", {}, [=, this, done = std::move(done)](const Result& result) mutable {
     // The process has crashed.
     if (!in_flight_.contains(index)) return;

@@ -10,6 +10,7 @@
 #include "check/history.h"
 #include "client/engine.h"
 #include "sim/world/world.h"
+#include "sim/write_trace.h"
 
 namespace roamtree::sim {
 
@@ -17,7 +18,7 @@ class SimulatedClient {
  public:
   using Done = std::function<void(const check::Call&)>;
 
-  SimulatedClient(World& world, check::History& history, uint64_t number,
+  SimulatedClient(World& world, check::History& history, WriteTrace& trace, uint64_t number,
                   client::EngineSettings initial_settings);
 
   uint64_t number() const { return number_; }
@@ -60,6 +61,7 @@ class SimulatedClient {
 
   Scheduler& scheduler_;
   check::History& history_;
+  WriteTrace& trace_;
   const uint64_t number_;
   Host& host_;
   Random random_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/serialize.h"
+#include "home/atomic/older_parts.h"
 
 namespace roamtree::home {
 namespace {
@@ -47,6 +48,7 @@ bool AtomicWrites::begin_or_log(pb::Continuation& continuation, const group::Own
     }
   }
   const uint64_t end_ms = hold_ends_.first_end_under(continuation, writer_.logged());
+  if (hold_ends_.may_be_overtaken(continuation, end_ms, now)) return false;
   const std::deque<LoggedWrites::Entry>& logged = writer_.logged().all();
   const size_t logged_before = logged.size();
   if (!writer_.write(continuation, owned, now)) return false;
@@ -64,7 +66,8 @@ bool AtomicWrites::prepare(pb::Continuation& continuation, const group::OwnedBra
   const PinGate::Passage passage =
       gate_.admit(continuation, waiter, holder, now, /*makes_pins=*/!is_second_run);
   if (passage == PinGate::Passage::kWait) return false;
-  if (passage == PinGate::Passage::kGiveWay) {
+  if (passage == PinGate::Passage::kGiveWay ||
+      (!prepare_.compares_ends() && must_put_off_older_decider(continuation, leadership_))) {
     pb::PartResult result;
     result.set_must_give_way(true);
     pb::Reply& reply = responder_.answer(leadership_, continuation, owned);
@@ -90,6 +93,7 @@ bool AtomicWrites::prepare(pb::Continuation& continuation, const group::OwnedBra
 
 Instant AtomicWrites::turn(Instant now) {
   Instant wake = coordinator_.turn(now);
+  wake = std::min(wake, hold_ends_.end_turn(now));
   if (gate_.turn(now)) wake = now;
   wake = std::min(wake, resolver_.turn(now));
   resolver_.flush();

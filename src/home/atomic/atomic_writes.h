@@ -29,7 +29,9 @@ class AtomicWrites {
   void tell_outcome(const pb::Continuation& query, const group::OwnedBranch& owned) {
     coordinator_.tell_outcome(query, owned);
   }
-  bool is_near_an_end() const { return coordinator_.is_near_an_end(); }
+  bool is_near_an_end() const {
+    return coordinator_.is_near_an_end() || hold_ends_.must_confirm_all_calls();
+  }
   Instant turn(Instant now);
   void step_down(std::vector<pb::Continuation>& waiting) { coordinator_.step_down(waiting); }
 

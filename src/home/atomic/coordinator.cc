@@ -5,6 +5,7 @@
 #include "base/bound.h"
 #include "base/probes.h"
 #include "base/serialize.h"
+#include "home/atomic/older_parts.h"
 #include "home/eras.h"
 
 namespace roamtree::home {
@@ -123,6 +124,7 @@ void Coordinator::prepare(Attempt& attempt, const Part& part) {
   coordination.set_has_other_intents(attempt.sent > 1);
   coordination.set_replaced_intent(part.replaced_intent);
   coordination.set_as_of_ms(part.as_of_ms);
+  coordination.set_compares_ends(true);
   if (attempt.write.write().has_caller_id() && leadership_.group().level() >= kRestoreJobs) {
     coordination.set_date_ms(
         group::request_date_ms(group::LoggedWrite::of(attempt.write.key(), attempt.write.write())));
@@ -131,7 +133,9 @@ void Coordinator::prepare(Attempt& attempt, const Part& part) {
     pb::Continuation request =
         requests_.make_write(pb::Write::PREPARE, smaller.steps, serialize(coordination));
     request.set_owner(attempt.write.owner());
-    requests_.send(std::move(request), timeout_ms_of(attempt.write),
+    // A part waits for half of its timeout.
+    const uint64_t timeout_ms = timeout_ms_of(attempt.write) + 2 * part.ahead_ms;
+    requests_.send(std::move(request), std::min<uint64_t>(timeout_ms, kLongestTimeoutMs),
                    [this, id = attempt.name.id(), sent = std::move(smaller), at = clock_.now()](
                        const pb::Reply& reply) { take_answer(id, sent, at, reply); });
   }
@@ -173,6 +177,9 @@ void Coordinator::take_answer(uint64_t id, const Part& part, Instant asked_at,
     const bool is_overloaded = reply.status() == pb::Reply::OVERLOADED;
     return refuse(attempt, is_overloaded ? pb::Reply::OVERLOADED : pb::Reply::UNAVAILABLE);
   }
+  if (has_intent && !result.has_holds() && part.replaced_intent == 0) {
+    *result.mutable_holds() = met_by_older_part(part.steps, result, reply, leadership_);
+  }
   const int64_t behind_ms = restate_times(reply, clock_.now() - asked_at, leadership_, result);
   if (has_intent) {
     pb::Decision::Part& listed = *attempt.decision.add_parts();
@@ -183,7 +190,9 @@ void Coordinator::take_answer(uint64_t id, const Part& part, Instant asked_at,
                   [&](const Intent& old) { return old.name == part.replaced_intent; });
     attempt.intents.push_back({result.intent(),
                                std::move(taken),
-                               {asked_at, reply.rows_time_ms(), reply.earlier_rows_time_ms()}});
+                               {asked_at, reply.rows_time_ms(), reply.earlier_rows_time_ms()},
+                               clock_.now(),
+                               std::move(*result.mutable_holds())});
   }
   attempt.holds_end_at = std::min(attempt.holds_end_at,
                                   stands_until(reply.expiry_ms(), reply.rows_time_ms(), asked_at));
@@ -245,23 +254,52 @@ bool Coordinator::pin_own_keys(Attempt& attempt) {
   return true;
 }
 
+std::vector<uint64_t> Coordinator::times_of(const Attempt& attempt, Instant now) {
+  std::vector<PartTime> told(attempt.intents.size());
+  std::ranges::transform(attempt.intents, told.begin(), &Intent::time);
+  std::vector<uint64_t> times_ms(told.size());
+  std::ranges::transform(told, times_ms.begin(),
+                         [&](const PartTime& time) { return common_time_ms(time, told, now); });
+  return times_ms;
+}
+
+std::vector<PartView> Coordinator::views_of(const Attempt& attempt, Instant now) const {
+  std::vector<PartView> views;
+  std::vector<uint64_t> times_ms;
+  for (size_t index = 0; index < attempt.intents.size(); index++) {
+    const pb::HoldsMet& met = attempt.intents[index].met;
+    if (met.ended().empty() && met.standing().empty()) continue;
+    if (times_ms.empty()) times_ms = times_of(attempt, now);
+    views.push_back({&met, times_ms[index] != 0 ? times_ms[index] : leadership_.present_ms()});
+  }
+  return views;
+}
+
 bool Coordinator::run_again(Attempt& attempt) {
   const std::optional<Instant> now = confirmed_now(attempt);
   if (!now) return false;
+  const int64_t wait_ms = wait_for_ends_ms(views_of(attempt, *now));
+  if (wait_ms > timeout_ms_of(attempt.write) / 2) {
+    // No part would wait so long, and the keys need not be pinned meanwhile.
+    refuse(attempt, pb::Reply::UNAVAILABLE);
+    return true;
+  }
   RT_REACHED("atomic: steps were run again as of one instant");
   attempt.stage = Stage::kSecondRun;
   attempt.give_up_at = kNever;
   attempt.decision.clear_parts();
   attempt.decision.clear_results();
   attempt.output_bytes = 0;
-  std::vector<PartTime> times(attempt.intents.size());
-  std::ranges::transform(attempt.intents, times.begin(), &Intent::time);
-  for (const Intent& intent : attempt.intents) {
+  const std::vector<uint64_t> times_ms = times_of(attempt, *now);
+  for (size_t place = 0; place < times_ms.size(); place++) {
+    const Intent& intent = attempt.intents[place];
     Part again = steps_where(attempt, [&](uint32_t index, std::string_view /*key*/) {
       return std::ranges::binary_search(intent.part.indexes, index);
     });
     again.replaced_intent = intent.name;
-    again.as_of_ms = common_time_ms(intent.time, times, *now);
+    again.as_of_ms = times_ms[place] != 0 ? times_ms[place] + wait_ms : 0;
+    const uint64_t surely_ms = intent.time.told_ms + (clock_.now() - intent.answered_at) / 1ms;
+    again.ahead_ms = again.as_of_ms - std::min(again.as_of_ms, surely_ms);
     prepare(attempt, again);
   }
   return true;
@@ -301,8 +339,12 @@ bool Coordinator::decide(Attempt& attempt, Instant now) {
     give_way(attempt);
     return true;
   }
-  if (attempt.stage == Stage::kSecondRun || attempt.decision.results().has_failure()) {
-    return log_decision(attempt, *owned, now);
+  if (attempt.decision.results().has_failure()) return log_decision(attempt, *owned, now);
+  if (attempt.stage == Stage::kSecondRun) {
+    // A move or a relabelling may have shifted some ends between the two runs.
+    if (!is_half_ended(views_of(attempt, now))) return log_decision(attempt, *owned, now);
+    give_way(attempt);
+    return true;
   }
   if (attempt.stage == Stage::kPinningOwnKeys) return run_again(attempt);
   if (clock_.now() >= attempt.holds_end_at) return pin_own_keys(attempt);
@@ -311,7 +353,7 @@ bool Coordinator::decide(Attempt& attempt, Instant now) {
     if (!confirmed) return false;
     if (*confirmed >= attempt.holds_end_at) return pin_own_keys(attempt);
   }
-  const HoldEnds::Doubt doubt = hold_ends_.doubt_about(attempt.write);
+  const HoldEnds::Doubt doubt = hold_ends_.doubt_about(attempt.write, views_of(attempt, now));
   if (doubt == HoldEnds::Doubt::kRecurring) return pin_own_keys(attempt);
   return doubt == HoldEnds::Doubt::kNone && log_decision(attempt, *owned, now);
 }
@@ -328,6 +370,9 @@ bool Coordinator::log_decision(Attempt& attempt, const group::OwnedBranch& owned
   if (passage == PinGate::Passage::kWait) return false;
   const size_t logged_before = writer_.logged().all().size();
   const uint64_t end_ms = hold_ends_.first_end_under(attempt.write, writer_.logged());
+  if (attempt.runs_own_steps() && hold_ends_.may_be_overtaken(attempt.write, end_ms, now)) {
+    return false;
+  }
   if (!writer_.write(attempt.write, owned, now, serialize(attempt.decision))) return false;
   gate_.release(waiter);
   if (writer_.logged().all().size() == logged_before) {
@@ -392,7 +437,7 @@ void Coordinator::tell_outcome(const pb::Continuation& query, const group::Owned
   resolution.set_intent(about.intent());
   if (const pb::CommitRecord::Intent* listed = find_listed(commit, about.intent())) {
     resolution.set_commits(true);
-    resolution.set_holds_from_ms(holds_from_ms(*commit, *listed));
+    date_holds(*commit, *listed, resolution);
   }
   if (commit != nullptr) resolution.set_label(commit->label());
   responder_.answer(leadership_, query, owned).set_value(serialize(outcome));

@@ -48,8 +48,9 @@
 //
 //   - If a part is refused or unanswered, the attempt ends, and the caller is told to try again.
 //   - If the attempt must give way to an earlier one, the home pauses, and makes another.
-//   - If a hold that the steps have found may end before the decision, the attempt pins the keys of
-//     the deciding group too, and has all its steps run again (part_holds.h).
+//   - If a hold that the steps have found may end before the decision, or should have ended with
+//     one that they have found gone, the attempt pins the keys of the deciding group too, and has
+//     all its steps run again (part_holds.h).
 //   - If the home is deposed, its attempts that it has not logged are over, and their writes are
 //     sent on. The next home resolves the commit records that it finds.
 //   - If two homes cannot reach each other, they go by other members (routing/detours.h).
@@ -119,12 +120,16 @@ class Coordinator {
     // As in pb::Prepare.
     uint64_t replaced_intent = 0;
     uint64_t as_of_ms = 0;
+    // How far that may be ahead of its group's time, which must reach it before the steps are run.
+    uint64_t ahead_ms = 0;
   };
   struct Intent {
     uint64_t name = 0;
     // Of its steps, only the keys are kept.
     Part part;
     PartTime time;
+    Instant answered_at;
+    pb::HoldsMet met;
   };
   // The last two are the second way of part_holds.h.
   enum class Stage { kFirstRun, kPinningOwnKeys, kSecondRun };
@@ -170,6 +175,10 @@ class Coordinator {
   // The present, by this clock or by the members' if it has been paused. Empty until a majority has
   // spoken since the attempt's stage ended.
   std::optional<Instant> confirmed_now(Attempt& attempt);
+  // For each intent, the time of its group at this instant, or zero if it has told none.
+  static std::vector<uint64_t> times_of(const Attempt& attempt, Instant now);
+  // Those of the intents that have met any hold.
+  std::vector<PartView> views_of(const Attempt& attempt, Instant now) const;
   // These return false if the attempt must wait.
   bool pin_own_keys(Attempt& attempt);
   bool run_again(Attempt& attempt);

@@ -10,6 +10,9 @@
 namespace roamtree::home {
 namespace {
 
+// Calls are confirmed for this much longer than a write needs, which spares the next a round trip.
+constexpr Duration kConfirmingTime = 100ms;
+
 // Whether the write does and answers the same, whatever its key holds.
 bool is_blind(const pb::Write& write) {
   return write.kind() == pb::Write::PUT && !write.has_if_value() && !write.if_present() &&
@@ -67,7 +70,37 @@ uint64_t first_end_ahead(const pb::Continuation& write, const Leadership& leader
 
 }  // namespace
 
-HoldEnds::Doubt HoldEnds::doubt_about(pb::Continuation& write) {
+HoldEnds::Doubt HoldEnds::doubt_about(pb::Continuation& write, std::vector<PartView> parts) {
+  if (const Doubt doubt = doubt_about_time(write); doubt != Doubt::kNone) return doubt;
+  if (parts.empty() &&
+      !leadership_.group().given_ends().may_be_out_of_order(leadership_.time_ms())) {
+    return Doubt::kNone;
+  }
+  const std::optional<pb::HoldsMet> met = met_here(write, parts);
+  if (!met) return Doubt::kPassing;
+  parts.push_back({&*met, leadership_.present_ms()});
+  return RT_REACHED_IF("atomic: holds were half ended", is_half_ended(parts)) ? Doubt::kRecurring
+                                                                              : Doubt::kNone;
+}
+
+// Empty if a leaf is not in memory.
+std::optional<pb::HoldsMet> HoldEnds::met_here(const pb::Continuation& write,
+                                               std::span<const PartView> parts) const {
+  const group::Group& group = leadership_.group();
+  const uint64_t time_ms = leadership_.time_ms();
+  std::optional<pb::HoldsMet> met = group.given_ends().met_by(walk::steps_of(write), time_ms);
+  if (!met || write.write().kind() != pb::Write::CLAIM ||
+      (parts.empty() && met->standing().empty())) {
+    return met;
+  }
+  // A claim also finds the keys of its run absent.
+  group::VisitPlan plan =
+      group.plan_visit(group::LoggedWrite::of(write.key(), write.write()), time_ms);
+  if (plan.verdict == group::Verdict::kNodeMissing) return std::nullopt;
+  return group.given_ends().met_by(plan.inserts.append(walk::steps_of(write)), time_ms);
+}
+
+HoldEnds::Doubt HoldEnds::doubt_about_time(pb::Continuation& write) {
   const group::Group& group = leadership_.group();
   if (group.earliest_expiry_ms() == tree::kNoExpiry ||
       !tree::has_expired(group.earliest_expiry_ms(), expirer_.latest_ms())) {
@@ -115,6 +148,16 @@ uint64_t HoldEnds::first_end_under(const pb::Continuation& write,
   return tree::earlier_expiry(first_ms, first_end_ms(write, leadership_, leadership_.time_ms()));
 }
 
+bool HoldEnds::may_be_overtaken(const pb::Continuation& write, uint64_t end_ms, Instant now) {
+  if (end_ms == tree::kNoExpiry || walk::traits_of(write).reach == walk::Reach::kOneKey ||
+      end_ms > expirer_.latest_ms() + kLongestUnseenPause / 1ms) {
+    return false;
+  }
+  if (!confirms_until_) asked_time_ = leadership_.take_read_ticket();
+  confirms_until_ = now + kConfirmingTime;
+  return asked_time_.has_value();
+}
+
 void HoldEnds::note_logged(const LoggedWrites::Entry& write, uint64_t end_ms,
                            Instant parts_stand_until) {
   Instant at = parts_stand_until;
@@ -128,7 +171,16 @@ void HoldEnds::note_logged(const LoggedWrites::Entry& write, uint64_t end_ms,
   ends_.push_back({write.index, at});
 }
 
-void HoldEnds::forget_applied() {
+Instant HoldEnds::end_turn(Instant now) {
+  if (!asked_time_ && confirms_until_ <= now) confirms_until_.reset();
+  return has_been_told_time() ? now : kNever;
+}
+
+void HoldEnds::begin_turn() {
+  if (has_been_told_time()) {
+    asked_time_.reset();
+    leadership_.reread_clocks();
+  }
   while (!ends_.empty() && leadership_.has_applied(ends_.front().index)) ends_.pop_front();
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "home/atomic/older_parts.h"
 #include "walk/operation.h"
 
 namespace roamtree::home {
@@ -61,19 +62,27 @@ uint64_t first_end_ms(const pb::Continuation& write, const Leadership& group, ui
   uint64_t first_ms = tree::kNoExpiry;
   if (group.group().earliest_expiry_ms() == tree::kNoExpiry) return first_ms;
   for (walk::StepReader steps(walk::steps_of(write)); const auto step = steps.next();) {
-    // These do the same whether or not the key is there.
-    if (step->kind == AtomicStep::Kind::kPut || step->kind == AtomicStep::Kind::kErase) continue;
+    if (step->is_blind()) continue;
     const uint64_t end_ms = end_of(step->key, group, after_ms);
     if (!tree::has_expired(end_ms, after_ms)) first_ms = tree::earlier_expiry(first_ms, end_ms);
   }
   return first_ms;
 }
 
-void tell_of_holds(const pb::Continuation& prepare, const Leadership& part, pb::Reply& answer) {
-  answer.set_expiry_ms(first_end_ms(prepare, part, part.group().time().now_ms()));
-  if (answer.expiry_ms() != tree::kNoExpiry || prepare.write().ttl_ms() != 0) {
+void tell_of_holds(const pb::Continuation& prepare, const std::optional<pb::HoldsMet>& met,
+                   const Leadership& part, pb::Reply& answer) {
+  if (!met || met->ByteSizeLong() != 0 || prepare.write().ttl_ms() != 0) {
     part.clocks().tell_rows_time(answer);
   }
+  if (!met) return;
+  uint64_t first_ms = end_for_older_decider(prepare, *met, part);
+  for (const pb::HoldEnd& hold : met->standing()) {
+    first_ms = tree::earlier_expiry(first_ms, hold.end_ms());
+  }
+  answer.set_expiry_ms(first_ms);
+  pb::PartResult rest;
+  *rest.mutable_holds() = *met;
+  rest.AppendToString(answer.mutable_value());
 }
 
 Instant stands_until(uint64_t end_ms, uint64_t time_ms, Instant at) {
@@ -128,9 +137,11 @@ int64_t restate_times(const pb::Reply& answer, Duration round_trip, const Leader
   return behind_ms;
 }
 
-uint64_t holds_from_ms(const pb::CommitRecord& commit, const pb::CommitRecord::Intent& intent) {
+void date_holds(const pb::CommitRecord& commit, const pb::CommitRecord::Intent& intent,
+                pb::Resolution& resolution) {
   // Unsigned, since a peer may have given both. A start that is far off is ignored.
-  return commit.holds_from_ms() - static_cast<uint64_t>(intent.behind_ms());
+  resolution.set_holds_from_ms(commit.holds_from_ms() - static_cast<uint64_t>(intent.behind_ms()));
+  resolution.set_behind_ms(intent.behind_ms());
 }
 
 }  // namespace roamtree::home

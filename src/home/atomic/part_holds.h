@@ -11,13 +11,22 @@
 //     change, so any instant until its decision will do. It chooses the present, and has every part
 //     run its steps a second time, *as of* that instant. The new intents replace the old.
 //
+// Holds that were made together need not really end together: their groups' times are never quite
+// the same, and a move lengthens only those that it takes. So there is a second invariant, which no
+// clock enters into. *No hold that a write has found standing has the same given end
+// (group/given_ends.h) as one that it has found gone.* Each part tells what it has met,
+// and no decision to commit is logged until that has been compared (half_ended.h). If it fails, the
+// write goes the second way, as of the first instant at which it will pass.
+//
 // The deciding home may be paused with its clock. So once an end is near, the attempt waits for a
-// majority to tell the time, and so do all calls that arrive before it has been logged.
+// majority to tell the time, and so do all calls that arrive before it has been logged. The same
+// goes for any write to several keys of one group, such as a `take` (hold_ends.h).
 //
 // Groups' times may differ. So a part tells its own time with its answer, and the deciding home
 // restates the ends of its holds, and the start of its new ones.
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "home/leadership.h"
@@ -32,9 +41,10 @@ inline constexpr Duration kLongestUnseenPause = 600ms;
 // kNoExpiry. It may be too early if a leaf is not in memory.
 uint64_t first_end_ms(const pb::Continuation& write, const Leadership& group, uint64_t after_ms);
 
-// Adds to the answer to a PREPARE, which has just been applied, the group's time and the first end
-// of any hold that its steps rest on.
-void tell_of_holds(const pb::Continuation& prepare, const Leadership& part, pb::Reply& answer);
+// Adds to the answer to a PREPARE, which has just been applied, the group's time and the holds that
+// its steps have met, if they have passed.
+void tell_of_holds(const pb::Continuation& prepare, const std::optional<pb::HoldsMet>& met,
+                   const Leadership& part, pb::Reply& answer);
 
 // Until when a hold is sure to stand, if its group's time was at most `time_ms` at the instant
 // `at`.
@@ -58,7 +68,8 @@ uint64_t common_time_ms(const PartTime& part, std::span<const PartTime> all, Ins
 int64_t restate_times(const pb::Reply& answer, Duration round_trip, const Leadership& deciding,
                       pb::PartResult& result);
 
-// When the new holds of a committed intent begin, in the time of its own group.
-uint64_t holds_from_ms(const pb::CommitRecord& commit, const pb::CommitRecord::Intent& intent);
+// Says when the new holds of a committed intent begin, in the time of its own group.
+void date_holds(const pb::CommitRecord& commit, const pb::CommitRecord::Intent& intent,
+                pb::Resolution& resolution);
 
 }  // namespace roamtree::home

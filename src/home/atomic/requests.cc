@@ -31,7 +31,7 @@ void Requests::flush() {
                     senders_handler = std::move(unsent.handler)](const pb::Reply& reply) {
       if (!alive.expired()) senders_handler(reply);
       // Only the key's home corrects a route, and a wrong route may never lead there.
-      if (reply.status() == pb::Reply::UNAVAILABLE) walker.refresh_routes_at(Position{key});
+      if (reply.status() == pb::Reply::UNAVAILABLE) walker.find_route_again(Position{key});
     };
     walker_.request(unsent.request, unsent.timeout_ms, std::move(handler));
   }

@@ -77,7 +77,7 @@ void Resolver::commit(const pb::CommitRecord& record) {
   resolution.set_label(record.label());
   for (const pb::CommitRecord::Intent& intent : record.intents()) {
     resolution.set_intent(intent.name());
-    resolution.set_holds_from_ms(holds_from_ms(record, intent));
+    date_holds(record, intent, resolution);
     Remainder whole{attempt, resolution, intent.keys()};
     for (walk::StepReader steps(whole.keys); steps.next();) whole.steps++;
     if (leadership_.group().level() < kSharedResolutions || whole.steps > kMostStepsOfASharer) {
@@ -107,6 +107,7 @@ void Resolver::resolve_together(std::vector<Remainder> intents) {
     further.set_first_step(steps);
     further.set_intent(intent.resolution.intent());
     further.set_holds_from_ms(intent.resolution.holds_from_ms());
+    further.set_behind_ms(intent.resolution.behind_ms());
     keys += intent.keys;
     steps += intent.steps;
   }

@@ -54,10 +54,22 @@ void MarkCoordinator::receive(PeerId client, const pb::MarkQuery& query) {
   queries_.back().earlier = query.earlier();
   sum_of_nonces_ += query.nonce();
   queries_.back().wants_rescued_commits = query.wants_rescued_commits();
-  is_awaited_by_backup_ |= query.has_wanted_after() && !query.is_for_watch() &&
-                           query.wanted_after() >= record().last_counted();
+  queries_.back().is_about_marks =
+      query.has_wanted_after() || query.has_earlier() || query.is_for_watch();
   const uint64_t latest = mark_ ? mark_->number : record().last_counted();
-  is_wanted_ |= query.has_wanted_after() && query.wanted_after() >= latest;
+  // Below kMarkHistory, new clients cannot be told from old ones, so they wait as well.
+  if (OlderMarkCalls::may_be_one(query)) {
+    queries_.back().last_too_early =
+        older_calls_.note_poll(query.nonce(), std::max(latest, record().last_begun()));
+  }
+  const uint64_t wanted_after = std::max(query.wanted_after(), queries_.back().last_too_early);
+  if (query.has_wanted_after() && wanted_after != UINT64_MAX) {
+    // A watch of 0.7.0 asks just as a backup of that release does. Neither counts, since a false
+    // alarm does less harm than a dead follower that nobody sees.
+    const bool is_for_backup = !query.is_for_watch() && !OlderMarkCalls::may_be_one(query);
+    is_awaited_by_backup_ |= is_for_backup && wanted_after >= record().last_counted();
+    is_wanted_ |= wanted_after >= latest;
+  }
   if (query.has_standby_change() || query.has_restore_change()) change_restores(query);
 }
 
@@ -144,18 +156,31 @@ void MarkCoordinator::answer_queries() {
     pb::MarkAnswer& answer =
         *transport_.to(queries_.front().client).add_control()->mutable_mark_answer();
     answer.set_nonce(queries_.front().nonce);
-    *answer.mutable_record() = record();
-    if (queries_.front().wants_rescued_commits) {
-      *answer.mutable_record()->mutable_rescued_commits() =
-          leadership_.group().marks().rescued_commits();
-    }
+    *answer.mutable_record() = record_for(queries_.front());
     answer.set_has_earlier(leadership_.group().marks().is_in_history(queries_.front().earlier));
-    if (leadership_.group().level() >= kRestoreJobs) {
-      *answer.mutable_record()->mutable_restores() = group::restores_in(record());
-      answer.mutable_record()->set_answered_ms(leadership_.present_ms());
-    }
     for (const GroupId group : laggards_) answer.add_lagging_groups(raw(group));
   }
+}
+
+pb::MarkRecord MarkCoordinator::record_for(const Query& query) const {
+  pb::MarkRecord told;
+  if (query.is_about_marks) {
+    told.set_last_begun(record().last_begun());
+    if (record().last_counted() <= query.last_too_early) return told;
+    told.set_last_counted(record().last_counted());
+    told.set_time_ms(record().time_ms());
+    told.set_run(record().run());
+    return told;
+  }
+  told = record();
+  if (query.wants_rescued_commits) {
+    *told.mutable_rescued_commits() = leadership_.group().marks().rescued_commits();
+  }
+  if (leadership_.group().level() >= kRestoreJobs) {
+    *told.mutable_restores() = group::restores_in(record());
+    told.set_answered_ms(leadership_.present_ms());
+  }
+  return told;
 }
 
 void MarkCoordinator::begin(Instant now) {

@@ -44,6 +44,7 @@
 
 #include "base/random.h"
 #include "home/leadership.h"
+#include "home/marks/older_mark_calls.h"
 #include "home/move/move_channel.h"
 
 namespace roamtree::home {
@@ -82,6 +83,10 @@ class MarkCoordinator {
     raft::ReadTicket ticket;
     pb::MarkId earlier{};
     bool wants_rescued_commits = false;
+    // Such queries are many, so their answers leave out the record of restores.
+    bool is_about_marks = false;
+    // The answer tells of no mark up to this one.
+    uint64_t last_too_early = 0;
     // If a home has asked, and not a client.
     std::optional<std::pair<ReturnPath, pb::MarkMessage::StandbyQuestion>> from_home{};
   };
@@ -91,6 +96,7 @@ class MarkCoordinator {
   void hear(Mark& mark, GroupId group, const pb::MarkStanding& standing);
   void change_restores(const pb::MarkQuery& query);
   void answer_queries();
+  pb::MarkRecord record_for(const Query& query) const;
   void begin(Instant now);
   // Returns false if the mark must wait, or is over.
   bool advance(Mark& mark, Instant now);
@@ -107,6 +113,7 @@ class MarkCoordinator {
 
   // They wait until a majority has confirmed that this is still the home.
   std::deque<Query> queries_;
+  OlderMarkCalls older_calls_;
   replica::LogIndex standby_changed_at_{};
   bool is_wanted_ = false;
   // Whether a backup has waited for a mark since the last one ended.

@@ -26,6 +26,12 @@ Coverage HistoryAnswers::coverage(const pb::Directory& directory, GroupId own, b
     return transport.feature_level_of(server).value_or(kHistoryQuestions) < kHistoryQuestions;
   };
   Coverage coverage{.is_enough = directory.version() != 0};
+  for (const pb::Directory::Server& listed : directory.servers()) {
+    const PeerId server = server_id(listed.address());
+    if (has_all_from(server) || is_older(server)) continue;
+    coverage.unheard.push_back(server);
+    coverage.is_enough &= majority_counts;
+  }
   std::set<PeerId> awaited;
   for (const pb::Directory::Group& listed : directory.groups()) {
     const GroupId group{listed.id()};

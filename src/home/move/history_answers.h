@@ -2,8 +2,11 @@
 // cover another group. They do if they must show any move that this group has committed:
 //
 //   - its leader has answered, or all its servers have; or
-//   - after a wait for those, all but one of its voters, or two of five, have answered from sound
-//     disks.
+//   - after a wait for those, all but one of its voters, or two of five, have answered, and are
+//     known to have lost nothing. A disk cannot show that: its replica must have recovered, or be
+//     vouched for by a restart token or the operator.
+//
+// That wait is for every listed server, since the directory may be from before one joined a group.
 //
 // A server whose program is too old for the question cannot be waited for. The leaders of its
 // groups are asked for their last move instead, and nothing waits for them.
@@ -27,6 +30,8 @@ struct Coverage {
   std::vector<GroupId> on_older_programs;
   // The servers that have not answered in full, of the groups that are not covered.
   std::vector<PeerId> awaited;
+  // All the listed servers that could answer, and have not done so in full.
+  std::vector<PeerId> unheard;
 };
 
 class HistoryAnswers {

@@ -150,6 +150,7 @@ void HistoryCheck::review(const ServerParts& server, Instant now) {
   const std::pair conditions(directory.version(), majority_counts);
   if (std::exchange(reviewed_for_, conditions) == conditions) return;
   coverage_ = answers_.coverage(directory, group_.id(), majority_counts, server.transport);
+  if (began_cold_) coverage_.open.insert(coverage_.unheard.begin(), coverage_.unheard.end());
   if (replica_.is_warm() || !coverage_.is_enough) return;
   RT_REACHED_IF("history: a cold group did without some answers", !coverage_.open.empty());
   if (std::exchange(has_passed_first_round_, true)) return replica_.set_warm();

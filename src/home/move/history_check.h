@@ -25,12 +25,14 @@
 // has been so again in a second round. A slice that moves between the answers of its source and its
 // target escapes the first test of its epoch, but would have to move again to escape the second.
 //
-// So a dead minority stops nothing. A dead majority of another group keeps a cold group waiting
-// until one returns, the operator vouches for a disk, or that group is rescued.
+// So a dead server stops nothing if the other members of its groups have recovered. Otherwise their
+// disks may be old too, and a cold group waits until it returns, the operator vouches for those
+// disks or one of its own, or those groups are rescued.
 //
-// The questions go on until every server has answered or its groups' leaders have, also if the
-// replica is warm. And a target repeats test 1 in its every answer to a move, so no number is used
-// twice. Those catch, though late, what a wrong word of the operator or an old disk has hidden.
+// The questions go on once the replica is warm, until every server has answered; or, if it began
+// warm, that server's groups' leaders have. And a target repeats test 1 in its every answer to a
+// move, so no number is used twice. Those catch, though late, what a wrong word of the operator or
+// an old disk has hidden.
 #pragma once
 
 #include <functional>
@@ -86,6 +88,7 @@ class HistoryCheck {
 
   replica::Replica& replica_;
   const group::Group& group_;
+  const bool began_cold_ = !replica_.is_warm();
 
   // Names the present round. Zero before the first.
   uint64_t nonce_ = 0;

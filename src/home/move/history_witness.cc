@@ -32,7 +32,9 @@ void HistoryWitness::testify(const pb::HistoryQuestion& question, pb::HistoryAns
   said.set_group(raw(group_.id()));
   said.set_last_received(last_received);
   said.set_leads(replica_.is_followed());
-  said.set_established(replica_.status().established);
+  // An old disk looks established too, until its replica has recovered.
+  said.set_established(replica_.status().established &&
+                       (replica_.is_healthy() || replica_.is_warm()));
   said.set_last_term(raw(replica_.last_term()));
   said.set_last_index(raw(replica_.last_index()));
   for (const PeerId voter : replica_.members()) said.add_voters(raw(voter));

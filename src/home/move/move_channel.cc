@@ -24,7 +24,8 @@ pb::MoveMessage& MoveChannel::ask(const replica::Replica& from, GroupId to, size
   const PeerId leader = leader_of(to);
   if (leader == transport_.self()) return post(from, to, leader);
   std::vector<PeerId> members = directory_.members_of(to);
-  std::erase(members, transport_.self());
+  // Without a leader, this server's own replica of group 0 may tell a fate (retiring.h).
+  if (to != kTopGroup || leader != kNobody) std::erase(members, transport_.self());
   std::erase(members, leader);
   // Sorted, because the directory's order changes with every answer, and going by it might never
   // reach one of the members.
@@ -40,6 +41,7 @@ pb::MoveMessage& MoveChannel::answer(const replica::Replica& from, const ReturnP
 
 void MoveChannel::received(const pb::MoveMessage& message) {
   const pb::Leader& sender = message.sender();
+  if (PeerId{sender.server()} == kNobody) return;
   directory_.note_leader(GroupId{sender.group()}, PeerId{sender.server()}, sender.term());
 }
 

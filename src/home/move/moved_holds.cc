@@ -9,8 +9,6 @@ namespace {
 
 // A write that meets a hold as it ends waits for what is owed. A read's grace is longer.
 constexpr int64_t kMostOwedMs = 50;
-// Holds that end sooner are shifted, since a stamp that is in the log already may reach their ends.
-constexpr uint64_t kDistantMs = 1000;
 
 // How far synchronised clocks are ahead of the latest time that the group may come to go by. That
 // is its latest vote, or after an outage the time that its logged lead gives.
@@ -75,7 +73,8 @@ std::optional<int64_t> shift_for(const pb::PresentTime& source, Leadership& targ
 void apply_shift(int64_t shift_ms, const Leadership& target, pb::Slice& offer) {
   const bool may_owe =
       target.group().level() >= kOwedTime && shift_ms > 0 && shift_ms <= kMostOwedMs;
-  group::shift_holds(offer, shift_ms, may_owe ? target.present_ms() + kDistantMs : UINT64_MAX);
+  // Nothing can be owed to an end that a stamp has reached already.
+  group::shift_holds(offer, shift_ms, may_owe ? target.time_ms() : UINT64_MAX);
 }
 
 }  // namespace roamtree::home

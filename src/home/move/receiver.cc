@@ -135,6 +135,7 @@ void Receiver::adopt(const ReturnPath& path, pb::Slice& slice, bool refuses) {
   const uint64_t number = slice.number();
   pb::Command command;
   if (refuses || commits_on_one_disk()) command.mutable_adopt()->set_time_limit_ms(kPassedLimitMs);
+  command.set_committed_move_clock(leadership_.group().move_clock().now());
   command.mutable_adopt()->set_source(raw(source));
   if (!slice.subscribed().empty() && leadership_.group().level() >= kAdoptionIds) {
     // A machine that is restored with its memory draws the same random numbers again.

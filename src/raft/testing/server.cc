@@ -75,6 +75,7 @@ void Server::store(UnsyncedWrite& unsynced, size_t& steps_left) {
     disk.entries.push_back(std::move(entry));
     ++index;
   }
+  disk.committed = write.committed;
 }
 
 void Server::checkpoint(uint64_t entries_kept) {

@@ -185,6 +185,17 @@ TEST_F(CrashTest, AStoreThatIsBeingQuarantinedIsNeverLost) {
   for (const Moment& killed : moments) check_every_step(record(killed, only_start), {kNothing});
 }
 
+TEST_F(CrashTest, NorIsItPartedFromItsNoteOnTheWayToOrphans) {
+  const std::vector<Moment> moments = record({}, [](Workload& server) {
+    server.create_store(kOne);
+    server.checkpoint(kOne);
+    server.quarantine_store(kOne);
+    server.leave_to_operator(kOne);
+  });
+  check_every_step(moments, {kNothing, kNamesAlone, kSectorsAlone});
+  for (const Moment& killed : moments) check_every_step(record(killed, only_start), {kNothing});
+}
+
 // The test itself: it must fail if the syncs of any one kind of file or directory do nothing.
 class MissingSync : public CrashTest, public testing::WithParamInterface<std::string> {};
 

@@ -137,6 +137,12 @@ class Workload {
     });
   }
 
+  void leave_to_operator(GroupId group) {
+    require_ok(rig_.await<Status>([&](auto done) {
+      rig_.disk->quarantine().remove({group}, Quarantine::Fate::kLeaveToOperator, done);
+    }));
+  }
+
  private:
   // Enough that a store reopens its file to free LMDB's buffers.
   static constexpr uint64_t kMostNodes = 260;
@@ -199,8 +205,12 @@ class Workload {
 
   void check_quarantined(GroupId group, uint64_t version) {
     Quarantine& quarantine = rig_.disk->quarantine();
-    const std::unique_ptr<DamagedStore> store = quarantine.open({group});
-    require(quarantine.list().value.size() == promises_.kept.size() && store->checkpoint &&
+    const size_t orphans = quarantine.list_orphans().value.size();
+    const std::unique_ptr<DamagedStore> store =
+        orphans == 0 ? quarantine.open({group}) : quarantine.open_orphan({group});
+    // A power cut between the two folders' syncs leaves a note's former name too.
+    const size_t listed = orphans == 0 ? quarantine.list().value.size() : orphans;
+    require(listed == promises_.kept.size() && store->checkpoint &&
                 std::stoul(store->checkpoint->blob) == version &&
                 store->note == record_of(version, 700),
             "a store is neither in its place nor in the quarantine");

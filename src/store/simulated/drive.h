@@ -51,6 +51,8 @@ struct Drive {
   struct Quarantined {
     Store store{.rotten = kNoNode};
     std::string note;
+    // The slot that Quarantine::add_orphan was given.
+    std::optional<uint32_t> added_as;
   };
 
   // Call it after destroying the SimulatedDisk, which alone is a kill. Each unsynced write is kept,

@@ -33,6 +33,11 @@ class RottenStore final : public DamagedStore {
     return found == nodes_.end() || fails() ? tree::NodeRef() : found->second;
   }
 
+  std::vector<NodeId> unrecorded_ids() const override {
+    return checkpoint ? std::vector<NodeId>{} : ids();
+  }
+  tree::NodeRef read_unrecorded(NodeId id) const override { return read(id); }
+
  private:
   bool fails() const {
     if (behaviour_.quarantine_is_unreadable) {
@@ -108,6 +113,31 @@ class SimulatedQuarantine final : public Quarantine {
   std::unique_ptr<DamagedStore> open_orphan(QuarantineId id) override {
     const auto found = std::next(drive_.orphans.lower_bound(id.group), id.slot);
     return std::make_unique<RottenStore>(found->second, device_.behaviour);
+  }
+
+  Status add_orphan(QuarantineId id, std::string_view note, const Changes* contents) override {
+    Drive::Store store;
+    if (contents != nullptr) {
+      store.checkpoint.blob = contents->blob;
+      for (const auto& [node_id, node] : contents->written) {
+        store.nodes[node_id] = node;
+        Fingerprint::of(node_id, node->bytes()).add_to(store.checkpoint);
+      }
+    } else if (drive_.stores.contains(id.group)) {
+      store = drive_.stores.at(id.group);
+    } else {
+      return {Status::kDamaged, "The group has no store."};
+    }
+    return device_.commit([&] {
+      drive_.orphans.emplace(id.group, Drive::Quarantined{store, std::string(note), id.slot});
+    });
+  }
+
+  Status remove_orphan(QuarantineId id) override {
+    std::erase_if(drive_.orphans, [&](const auto& each) {
+      return each.first == id.group && each.second.added_as == id.slot;
+    });
+    return {};
   }
 
   Status write_store(GroupId group, std::span<const NodeId> ids, ReadNode read,

@@ -1,12 +1,31 @@
 """several-keys.md: "All the holds that the steps meet are judged as of one instant."
 
-Trigger:  two servers of three still run 0.7.0. Atomics keep reading holds that have the same end, in several groups.
+Trigger:  two servers of three still run 0.7.0, and lead all the groups. Atomics keep reading holds that have the same end, in several groups.
 Expected: each finds all of them, or none.
 Got:      one finds only some.
-Control:  all three servers have been upgraded. That can still meet T22.
-Cause:    probably that, below feature level 7, each group judges its holds by its own present.
+Control:  all three servers have been upgraded.
+Cause:    a home of 0.7.0 judges its holds by its own present, and no newer home has a part in the write.
 """
-import half_ended, rig
+import contextlib
+import rig, roamtree
+from roamtree import steps
+
+
+def read_ending_holds(cluster):
+    index = roamtree.Client(cluster.addresses)
+    index.load({f"k{row:04}": "filler" for row in range(3000)})
+    for hundred in range(30):
+        with contextlib.suppress(roamtree.Refused):
+            index.prepare(f"k{hundred:02}", f"k{hundred:02}z", seconds=600)
+    seats = [f"k{hundred:02}50/seat" for hundred in range(30)]
+    for turn in range(40):
+        index.atomic([steps.put(seat, "held", ttl=0.4) for seat in seats])
+        entries = [index.get_entry(seat) for seat in seats]
+        if not all(entries) or len({entry.expires_at for entry in entries}) > 1:
+            continue
+        while any(found := list(index.atomic([steps.get(seat) for seat in seats]))):
+            if not all(found):
+                return f"in turn {turn + 1}, one atomic missed {found.count(None)} of 30 holds with the same end"
 
 
 def find_fault(folder):
@@ -18,7 +37,7 @@ def find_fault(folder):
         cluster.wait_until_healthy()
     if rig.CONTROL:
         rig.wait_for(lambda: cluster.status().get("feature_level", 0) >= 7, 60, "level 7")
-    return half_ended.find_fault(cluster)
+    return read_ending_holds(cluster)
 
 
 rig.main(find_fault)

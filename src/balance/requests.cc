@@ -1,0 +1,137 @@
+#include "balance/requests.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace roamtree::balance {
+namespace {
+
+// A request that needs a server is refused once that has been out of action for this long.
+constexpr Duration kLongestHiccup = 5s;
+// A shorter stall is an ordinary lag.
+constexpr int kPeriodsOfLag = 2;
+
+// The servers that have been silent for long enough to be replaced, or have been replaced already.
+std::set<PeerId> find_dead(const pb::Directory& directory, const ClusterView& cluster_view,
+                           const Settings& settings) {
+  std::set<PeerId> dead;
+  if (!cluster_view.is_complete()) return dead;
+  const std::set<PeerId> holding = holders(directory);
+  for (const pb::Directory::Server& server : directory.servers()) {
+    const PeerId id = server_id(server.address());
+    if (cluster_view.is_present(id)) continue;
+    if (!holding.contains(id) || cluster_view.silence_of(id) >= settings.repair_after)
+      dead.insert(id);
+  }
+  return dead;
+}
+
+}  // namespace
+
+pb::Verdict Requests::drain(const std::string& address, const pb::Directory& directory) {
+  pb::Verdict verdict;
+  if (find_drained(directory, server_id(address)) != nullptr) {
+    verdict.set_kind(pb::Verdict::DONE);
+  } else if (pb::Verdict judged = judge_drain(address, directory);
+             judged.kind() == pb::Verdict::REFUSED) {
+    return judged;
+  } else if (find_server(directory, server_id(address))->draining()) {
+    verdict.set_kind(pb::Verdict::DONE);
+  } else if (cluster_view_.is_complete()) {
+    // Before that, nobody is known to be dead. The request is repeated.
+    if (judged.kind() == pb::Verdict::DONE) to_drain_.insert(address);
+    verdict.set_reason(judged.reason());
+  }
+  return verdict;
+}
+
+pb::Verdict Requests::set_replicas(int replicas, const pb::Directory& directory) {
+  pb::Verdict verdict;
+  pb::Verdict judged = judge_replicas(replicas, directory);
+  if (judged.kind() == pb::Verdict::REFUSED) return judged;
+  if (replicas == replicas_per_group(directory)) {
+    wanted_replicas_.reset();
+    verdict.set_kind(pb::Verdict::DONE);
+    verdict.set_directory_version(directory.version());
+  } else if (cluster_view_.is_complete()) {
+    if (judged.kind() == pb::Verdict::DONE) wanted_replicas_ = replicas;
+    verdict.set_reason(judged.reason());
+  }
+  return verdict;
+}
+
+pb::Verdict Requests::judge(const pb::Directory& directory, Objection objection,
+                            PeerId drained) const {
+  Resources resources{settings_.groups_per_server, find_dead(directory, cluster_view_, settings_),
+                      cluster_view_.capacities(), cluster_view_.disks()};
+  pb::Verdict verdict;
+  verdict.set_kind(pb::Verdict::REFUSED);
+  verdict.set_reason(objection(resources));
+  if (!verdict.reason().empty()) return verdict;
+  if (!cluster_view_.is_complete()) return {};
+
+  // Returns the objection that there is without the servers that have been out for so long.
+  const auto without_those_out_for = [&](Duration length) -> std::string {
+    std::string remedy;
+    for (const pb::Directory::Server& server : directory.servers()) {
+      const PeerId id = server_id(server.address());
+      if (id == drained || out_of_action_for(id) < length) continue;
+      if (!resources.dead.insert(id).second) continue;
+      remedy =
+          cluster_view_.is_present(id)
+              ? fmt::format(" Or check the disk of {}, which stores nothing.", server.address())
+              : fmt::format(" Or start what is down, such as {}.", server.address());
+    }
+    const std::string reason = remedy.empty() ? "" : objection(resources);
+    return reason.empty() ? "" : reason + remedy;
+  };
+  verdict.set_reason(without_those_out_for(kLongestHiccup));
+  if (!verdict.reason().empty()) return verdict;
+  verdict.set_reason(without_those_out_for(Duration::min()));
+  verdict.set_kind(verdict.reason().empty() ? pb::Verdict::DONE : pb::Verdict::PENDING);
+  return verdict;
+}
+
+std::optional<Duration> Requests::out_of_action_for(PeerId server) const {
+  if (!cluster_view_.is_present(server)) return cluster_view_.silence_of(server);
+  // A server's own word may be a report old, so that alone only makes a request wait.
+  const Duration stall = stalls_.stall_of(server);
+  const bool is_out =
+      cluster_view_.present().at(server).is_stuck || stall > kPeriodsOfLag * cluster_view_.period();
+  return is_out ? std::optional(stall) : std::nullopt;
+}
+
+pb::Verdict Requests::judge_drain(const std::string& address,
+                                  const pb::Directory& directory) const {
+  const auto objection = [&](const Resources& resources) {
+    return objection_to_drain(address, directory, resources);
+  };
+  return judge(directory, objection, server_id(address));
+}
+
+pb::Verdict Requests::judge_replicas(int replicas, const pb::Directory& directory) const {
+  return judge(directory, [&](const Resources& resources) {
+    return objection_to_replicas(replicas, directory, resources);
+  });
+}
+
+// Each request is judged again, in turn: two that are each safe may not be safe together.
+void Requests::grant(pb::Directory& next) {
+  const std::optional<int> replicas = std::exchange(wanted_replicas_, std::nullopt);
+  if (replicas && judge_replicas(*replicas, next).kind() == pb::Verdict::DONE) {
+    next.set_replicas(*replicas);
+  }
+  for (const std::string& address : std::exchange(to_drain_, {})) {
+    if (judge_drain(address, next).kind() != pb::Verdict::DONE) continue;
+    drained_at_[server_id(address)] = cluster_view_.now();
+    std::ranges::find(*next.mutable_servers(), address, &pb::Directory::Server::address)
+        ->set_draining(true);
+  }
+  std::erase_if(drained_at_, [&](const auto& each) {
+    return cluster_view_.now() - each.second >= settings_.forget_drained_after;
+  });
+}
+
+}  // namespace roamtree::balance
