@@ -16,6 +16,9 @@ add_compile_options(-Wall -Wextra -Wshadow $<$<NOT:$<BOOL:${ROAMTREE_CLIENT_ONLY
 # GCC 12 reports these inside its own std::string and std::optional (GCC bugs 105329 and 80635).
 add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized>")
 
+# A unity build includes its sources by their full paths, which would make each clone's objects differ.
+add_compile_options(-fmacro-prefix-map=${PROJECT_SOURCE_DIR}/=)
+
 if(ROAMTREE_SANITIZE)
   # With all the checks to optimise, -O2 takes far longer to compile.
   add_compile_options(-O1 -fsanitize=${ROAMTREE_SANITIZE} -fno-sanitize-recover=all)
