@@ -327,6 +327,7 @@ def mount_small_disk():
 
 def fill_up(server):
     """As another program would. Returns the file that has taken all the room."""
+    assert server.disk.is_mount(), "this would fill the disk that all tests share"
     ballast = server.disk / "ballast"
     with pytest.raises(OSError), ballast.open("ab", buffering=0) as file:
         while True:

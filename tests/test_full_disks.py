@@ -1,6 +1,5 @@
 """A full disk must not spread. These mount small file systems, so they are skipped without root."""
 
-import itertools
 import os
 import shutil
 
@@ -8,6 +7,9 @@ import pytest
 from harness import DONE, PATIENTLY, REFUSED, UNKNOWN, request_id, roamtree, wait_until
 from load import under_load
 from test_disk_faults import committed_entries, fill_up, mount_small_disk  # noqa: F401 (a fixture)
+
+# About 2 GB.
+MORE_ROWS_THAN_FIT = 500_000
 
 
 def rows(numbers):
@@ -25,11 +27,13 @@ def test_writes_are_refused_before_the_disks_are_full(mount_small_disk, new_flee
     def says_full(status):
         return any(outage["cause"] == "disks_full" for outage in status["outages"])
 
-    for first in itertools.count(0, 1000):
+    for first in range(0, MORE_ROWS_THAN_FIT, 1000):
         load = fleet("load", "-", "--timeout", 4, stdin=rows(range(first, first + 1000)), expect=None)
         fleet.assert_none_has_ended(fleet.servers)
         if load.returncode != DONE and says_full(fleet.await_status(bool)):
             break
+    else:
+        pytest.fail("no write was refused for want of room")
     assert fleet("get", "a-seat", *PATIENTLY).stdout == "alice\n"
     fleet("delete", "a-seat", *PATIENTLY)
     fleet.assert_none_has_ended(fleet.servers)
@@ -38,10 +42,12 @@ def test_writes_are_refused_before_the_disks_are_full(mount_small_disk, new_flee
 def test_deleted_keys_give_their_disk_back_to_a_full_cluster(mount_small_disk, new_fleet):
     fleet = new_fleet(4, {"--repair-after": 2, "--memory-mib": 192}, prepare=lambda fleet: [
         mount_small_disk(server.disk, mib=400) for server in fleet.servers])
-    for end in itertools.count(1000, 1000):
+    for end in range(1000, MORE_ROWS_THAN_FIT, 1000):
         load = fleet("load", "-", "--timeout", 4, stdin=rows(range(end - 1000, end)), expect=None)
         if load.returncode != DONE and "disks" in load.stderr:
             break
+    else:
+        pytest.fail("no write was refused for want of room")
     for first in range(0, end, 1000):
         fleet("delete-range", "--from", f"key{first + 50:07}", "--to", f"key{first + 1000:07}", *PATIENTLY)
 

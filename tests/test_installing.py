@@ -26,8 +26,13 @@ def url(tmp_path_factory):
 
 
 def build(*command, folder):
+    """It groups the sources as the build under test does, so that it can reuse that one's objects."""
+    grouping = re.findall(r"^(CMAKE_UNITY_BUILD\w*):\w+=(.*)", (BUILD / "CMakeCache.txt").read_text(), re.M)
+    toolchain = folder / "toolchain.cmake"
+    if not toolchain.exists():
+        toolchain.write_text("".join(f"set({name} {value})\n" for name, value in grouping))
     run(*command, cwd=folder, env={**os.environ, "ROAMTREE_BUILD": BUILD.resolve(), "CMAKE_GENERATOR": "Ninja",
-                                   "CMAKE_BUILD_PARALLEL_LEVEL": "4",
+                                   "CMAKE_BUILD_PARALLEL_LEVEL": "4", "CMAKE_TOOLCHAIN_FILE": toolchain,
                                    "CMAKE_CXX_COMPILER_LAUNCHER": ROOT / "tests/reuse_objects.sh"})
 
 

@@ -430,7 +430,11 @@ TEST(Directory, AKillAtAnyMomentLosesNothingAndDamagesNothing) {
     int pipe[2];
     ASSERT_EQ(::pipe(pipe), 0);
     const pid_t child = ::fork();
-    if (child == 0) write_until_killed(rig, durable + 1, pipe[1]);
+    if (child == 0) {
+      // Should this process end first, the next write to the pipe ends the child.
+      ::close(pipe[0]);
+      write_until_killed(rig, durable + 1, pipe[1]);
+    }
     ::close(pipe[1]);
     for (uint64_t count = 1 + random.below(5); count > 0; --count) {
       ASSERT_EQ(::read(pipe[0], &durable, sizeof durable), sizeof durable);
