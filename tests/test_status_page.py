@@ -65,6 +65,9 @@ def page(tmp_path):
         options.add_argument(flag)
     options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
     with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as driver:
+        # On a busy machine, the browser's own start page complains that its fonts are slow.
+        driver.get("about:blank")
+        driver.get_log("browser")
         yield Page(driver)
 
 

@@ -100,7 +100,7 @@ passes_alone() { "$1" --gtest_filter="$2" | tee "$TMPDIR/output" && grep -qF "OK
 # run_pytest BUILD [FLAG...]. Debian's belongs to Debian's Python, which need not be first on the
 # path. The tests mostly wait, so there are more workers than cores.
 run_pytest() {
-  ROAMTREE_BUILD=$PWD/build/$1 /usr/bin/python3 -m pytest tests -v -rfEs -n "${workers:-$((CORES + 1))}" \
+  ROAMTREE_BUILD=$PWD/build/$1 /usr/bin/python3 -m pytest tests -v -rfEs -n $((CORES * 3 / 2 + 1)) \
     --maxfail "$failures_to_show" "${@:2}"
 }
 

@@ -15,7 +15,7 @@ from step import Step
 LOGS = Path("build/test-logs")
 # The lines of a log that are likely to say what went wrong.
 SIGNS_OF_FAILURE = re.compile(
-    r"FAILED|^ERROR|^E  |MISSED|UNPROVEN|Never reached|error:|Sanitizer|: Failure|\*\*\*|^Timeout \("
+    r"FAILED|^ERROR|^E  |MISSED|UNPROVEN|Never reached|error:|Sanitizer|: Failure|\*\*\*|Timeout \("
     r"|invariant does not hold|No space left")
 
 

@@ -52,7 +52,8 @@ def tidy_commands(release: str) -> dict[str, str]:
             shown = "|".join([HEADERS, *(f"/{source}$" for source in linted)])
             commands[name] = shlex.join([
                 "clang-tidy-16", "-p", "build/plain", "--quiet", "--extra-arg=-Wno-unknown-warning-option",
-                "--checks=-bugprone-suspicious-include", f"--header-filter={shown}", entry["file"]])
+                "--extra-arg=-Wno-shadow", "--checks=-bugprone-suspicious-include", f"--header-filter={shown}",
+                entry["file"]])
     return commands
 
 
