@@ -58,10 +58,10 @@ def tidy_commands(release: str) -> dict[str, str]:
 
 
 def include_commands() -> dict[str, str]:
-    """Parses each source of a unit alone, since there it can use what its neighbours include."""
+    """Parses each source of the programs alone, since in a unit it can use what its neighbours include."""
     commands = {}
     for name, entry, sources in units():
-        if len(sources) > 1:
+        if len(sources) > 1 and not TEST.search(sources[0]):
             words = shlex.split(entry["command"])
             compiler = shlex.join(["ccache", *words[:words.index("-o")], "-fsyntax-only", "-c"])
             commands[name] = (f"cd {shlex.quote(entry['directory'])}; "
