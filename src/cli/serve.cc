@@ -207,13 +207,14 @@ void serve(const ServeRequest& request) {
   net::EventLoop loop(looping);
   if (const auto problem = loop.network().listen(request.listen)) throw bad_input("{}", *problem);
   const std::string page = start_monitor(monitor, request);
+  server::ServerSettings settings = server_settings(request);
+  store::DirectorySettings directory{.held_segment_bytes = store::LogSettings().max_segment_bytes,
+                                     .token_folder = store::usual_token_folder()};
+  server::fit_in_memory(settings.replica, directory);
   const auto disk = store::open_directory(
-      request.directory, [&loop](store::Task task) { loop.post(std::move(task)); },
-      {.held_segment_bytes = store::LogSettings().max_segment_bytes,
-       .token_folder = store::usual_token_folder()});
+      request.directory, [&loop](store::Task task) { loop.post(std::move(task)); }, directory);
   if (!disk.ok()) throw failure_of(disk.status);
 
-  server::ServerSettings settings = server_settings(request);
   settings.page = page;
   settings.program_version = version::full();
   Random random = Random::from_entropy();

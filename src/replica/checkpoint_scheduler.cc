@@ -50,7 +50,7 @@ Instant CheckpointScheduler::run(std::span<Replica* const> replicas, bool all_op
         nodes += replica->nodes().node_count();
       }
     }
-    context_.cache.set_stored_nodes(nodes);
+    context_.cache.set_stored_nodes(nodes, context_.disk.kept_fingerprint_bytes());
     under_backpressure_ = apply_backpressure(replicas, entry_bytes);
     start_checkpoints(replicas, entry_bytes, now);
     note_stall(replicas);

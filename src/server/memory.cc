@@ -57,4 +57,9 @@ void fit_in_memory(size_t bytes, net::QuotaSettings& quotas) {
   quotas.max_held_bytes_in_all = scaled(quotas.max_held_bytes_in_all, bytes);
 }
 
+void fit_in_memory(const replica::Settings& replica, store::DirectorySettings& directory) {
+  directory.max_kept_fingerprint_bytes = replica.cache_bytes / 4;
+  directory.max_kept_buffer_bytes = replica.max_dirty_bytes / 2;
+}
+
 }  // namespace roamtree::server

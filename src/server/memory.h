@@ -9,6 +9,7 @@
 
 #include "net/quotas.h"
 #include "server/server.h"
+#include "store/directory.h"
 
 namespace roamtree::server {
 
@@ -21,5 +22,7 @@ inline constexpr size_t kLeastMemoryBytes = 192 << 20;
 void fit_in_memory(size_t bytes, ServerSettings& settings);
 // The same for what callers can make the server's links hold.
 void fit_in_memory(size_t bytes, net::QuotaSettings& quotas);
+// Gives the node stores their shares of the replicas' bounds.
+void fit_in_memory(const replica::Settings& replica, store::DirectorySettings& directory);
 
 }  // namespace roamtree::server

@@ -27,6 +27,10 @@ struct DirectorySettings {
   uint64_t held_segment_bytes = 0;
   // The folder for the restart token (store/token_file.h). If it is empty, none is kept.
   std::filesystem::path token_folder;
+  // For all stores together: saved fingerprints that are also kept in memory, which is enough for 8
+  // GB of nodes and comes out of the node cache; and LMDB's buffers between two commits.
+  size_t max_kept_fingerprint_bytes = 48 << 20;
+  size_t max_kept_buffer_bytes = 64 << 20;
 };
 
 // Creates the directory if it must, and holds it against other servers until the Disk is destroyed.

@@ -116,6 +116,8 @@ class Disk {
   // From now on a large store saves its fingerprints, and so opens without reading its nodes
   // (store/fingerprint_table.h).
   virtual void save_fingerprints() {}
+  // The memory that the stores take for copies of the fingerprints that they have saved.
+  virtual size_t kept_fingerprint_bytes() const { return 0; }
 
   virtual Quarantine& quarantine() = 0;
 

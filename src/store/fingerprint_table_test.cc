@@ -100,6 +100,79 @@ TEST_F(SavedFingerprints, AreAddedToAnIdleStoreOnceTheyAreAllowed) {
   EXPECT_FALSE(start_reads_a_node());
 }
 
+TEST_F(SavedFingerprints, AreKeptInMemoryOnlyWithinTheirAllowance) {
+  rig.disk->save_fingerprints();
+  fill();
+  store.reset();
+  const auto bytes_read_for_all_nodes = [&](NodeFile& opened) {
+    const uint64_t before = bytes_read_by_this_thread();
+    for (uint64_t id = 1; id <= 4000; ++id) {
+      const NodeId node{id};
+      if (!opened.read_at_once(node)) return uint64_t{0};
+    }
+    return bytes_read_by_this_thread() - before;
+  };
+  for (const size_t allowed : {0, 40 << 10, 1 << 20}) {
+    const auto allowance = std::make_shared<Allowance>(allowed);
+    {
+      NodeFile opened(file, {}, nullptr, {.fingerprints = allowance});
+      ASSERT_TRUE(opened.open().ok());
+      if (bytes_read_for_all_nodes(opened) == 0) GTEST_SKIP() << "No reads that never wait.";
+      const bool reads_only_nodes = bytes_read_for_all_nodes(opened) < last.node_bytes + 4096;
+      EXPECT_EQ(reads_only_nodes, allowed == 1 << 20);
+      EXPECT_LE(allowance->used_bytes(), allowed);
+      EXPECT_EQ(allowance->used_bytes() > 0, allowed > 0);
+    }
+    EXPECT_EQ(allowance->used_bytes(), 0);
+  }
+}
+
+TEST_F(SavedFingerprints, ThatAreKeptFollowEachCommitAndAreCountedOnce) {
+  rig.disk->save_fingerprints();
+  fill();
+  const size_t kept = rig.disk->kept_fingerprint_bytes();
+  EXPECT_GE(kept, 4000 * sizeof(FingerprintTable::Entry));
+  const NodeId id{2000};
+  for (uint64_t version = 2; version < 6; ++version) {
+    const tree::NodeRef newer = make_node(2000, version, 3000);
+    ASSERT_TRUE(rig.checkpoint(*store, {.written = {{id, newer}}}).ok());
+    const tree::NodeRef at_once = store->read_at_once(id);
+    EXPECT_TRUE(!at_once || at_once->bytes() == newer->bytes());
+    EXPECT_EQ(rig.read(*store, {id}).value.at(0)->bytes(), newer->bytes());
+  }
+  EXPECT_EQ(rig.disk->kept_fingerprint_bytes(), kept);
+}
+
+TEST_F(SavedFingerprints, ThatAreKeptHideNoDamageFromTheScrub) {
+  rig.disk->save_fingerprints();
+  fill();
+  std::string saved;
+  put(saved, Fingerprint::of(NodeId{2000}, make_node(2000, 1, 3000)->bytes()).checksum);
+  std::string bytes = contents_of(file);
+  bytes[bytes.find(saved)] ^= 1;
+  overwrite(file, bytes);
+  EXPECT_EQ(scrub().code, Status::kDamaged);
+}
+
+TEST(KeptBuffers, StayWithinTheirAllowance) {
+  const RealTestDisk rig;
+  const auto allowance = std::make_shared<Allowance>(4 << 20);
+  NodeFile file(rig.path / "store", {}, nullptr, {.buffers = allowance});
+  ASSERT_TRUE(file.create(rig.path / "store").ok());
+  const auto kept_after_commit_of = [&](uint64_t nodes) {
+    Changes changes;
+    for (uint64_t id = 1; id <= nodes; ++id) {
+      changes.written.emplace_back(NodeId{id}, make_node(id, nodes, 3000));
+    }
+    EXPECT_TRUE(file.commit(changes).ok());
+    return allowance->used_bytes() / tree::kPageBytes;
+  };
+  EXPECT_EQ(kept_after_commit_of(1000), 1000);
+  EXPECT_EQ(kept_after_commit_of(500), 1000);
+  EXPECT_EQ(kept_after_commit_of(2000), 0);
+  EXPECT_EQ(kept_after_commit_of(500), 500);
+}
+
 TEST_F(SavedFingerprints, NeverVouchForAnOldNodeByBeingAsOld) {
   rig.disk->save_fingerprints();
   fill();

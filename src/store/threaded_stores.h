@@ -9,6 +9,7 @@
 #include <memory>
 #include <vector>
 
+#include "store/allowance.h"
 #include "store/data_folder.h"
 #include "store/directory.h"
 #include "store/disk.h"
@@ -31,6 +32,7 @@ class ThreadedStores {
   void destroy(GroupId group, Done<Status> done);
   void keep_spare_records() { keeps_spare_records_ = true; }
   void save_fingerprints() { saves_fingerprints_ = true; }
+  size_t kept_fingerprint_bytes() const { return allowances_.fingerprints->used_bytes(); }
   // Any thread may ask.
   bool keeps_spare_records() const { return keeps_spare_records_; }
 
@@ -49,6 +51,7 @@ class ThreadedStores {
   DataFolder& data_folder_;
   const CompletionQueue& completion_queue_;
   const DirectorySettings settings_;
+  const Allowances allowances_;
   std::atomic<bool> keeps_spare_records_ = false;
   std::atomic<bool> saves_fingerprints_ = false;
   Workers readers_;

@@ -88,6 +88,22 @@ TEST(Node, ALoneLeafRefusesWhatItCannotHold) {
   for (const auto& rows : cases) EXPECT_FALSE(Node::lone_leaf({"b", "d"}, rows));
 }
 
+NodeRef read_back_from(std::string_view bytes, bool is_vouched_for = true) {
+  return Node::read_back(bytes.size(), [&](std::span<char> into) {
+    std::ranges::copy(bytes, into.begin());
+    return is_vouched_for;
+  });
+}
+
+TEST(Node, IsReadBackOnlyIfItsStoreVouchesForIt) {
+  const NodeRef stored = seats();
+  const NodeRef read = read_back_from(stored->bytes());
+  ASSERT_TRUE(read);
+  EXPECT_EQ(read->bytes(), stored->bytes());
+  EXPECT_EQ(read->summary(), stored->summary());
+  EXPECT_FALSE(read_back_from(stored->bytes(), /*is_vouched_for=*/false));
+}
+
 TEST(Node, RefusesEveryFlippedBitAndEveryTruncation) {
   const std::string bytes(seats()->bytes());
   for (size_t bit = 0; bit < bytes.size() * 8; ++bit) {
@@ -95,6 +111,8 @@ TEST(Node, RefusesEveryFlippedBitAndEveryTruncation) {
     damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ 1 << bit % 8);
     EXPECT_FALSE(Node::parse(damaged)) << bit;
     EXPECT_FALSE(Node::parse(bytes.substr(0, bit / 8))) << bit;
+    EXPECT_FALSE(read_back_from(damaged)) << bit;
+    EXPECT_FALSE(read_back_from(bytes.substr(0, bit / 8))) << bit;
   }
 }
 
