@@ -7,7 +7,7 @@
 | | MiB |
 |---|---|
 | Clean nodes, and the stores' fingerprints (about 1% of the data) | 192 |
-| Dirty nodes; and LMDB's copy of those being written | 128 to 192; up to 128 |
+| Dirty nodes; LMDB's copy of those being written; and the buffers that it [keeps](cold-keys.md) | 128 to 192; up to 128; up to 64 |
 | Committed entries beyond the checkpoints | 128 to 192 |
 | Tails of twelve groups, and entries for members that are catching up | 48 + 160 |
 | Waiting operations, the lobby's too; copies of the top branch | 32; 32 |
