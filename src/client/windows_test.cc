@@ -21,6 +21,7 @@ class WindowsTest : public testing::Test {
     if (!stated) return;
     out++;
     demand += static_cast<int>(*stated);
+    most_demand = std::max(most_demand, *stated);
   }
 
   // A round trip passes, and all attempts are answered. Returns how many then leave the queue.
@@ -56,6 +57,7 @@ class WindowsTest : public testing::Test {
   int served = 0;
   int refused = 0;
   int demand = 0;
+  uint32_t most_demand = 0;
 };
 
 TEST_F(WindowsTest, ACallThatIsTriedAgainGoesBeforeLaterOnes) {
@@ -227,6 +229,16 @@ TEST_F(WindowsTest, AttemptsStateTheDemandThatWaitsBehindThem) {
   demand = 0;
   offer(0, 1s);
   EXPECT_EQ(demand, 0);
+}
+
+// A home believes no attempt to stand for more than some hundred calls (balance/load_meter.cc).
+TEST_F(WindowsTest, TheDemandOfALongTurnIsSharedAmongItsAttempts) {
+  call(1000);
+  answer(false);
+  call(1500);
+  answer(false);
+  EXPECT_EQ(demand, 2500);
+  EXPECT_LE(most_demand, 512);
 }
 
 }  // namespace
