@@ -35,11 +35,16 @@ TEST(Doubt, ARefusalForOverloadDoesNotExplainALaterSilence) {
   pb::Reply route;
   route.set_node(std::string(routing::top_leaf_for({kFirstGroup, 1})->bytes()));
   answer(route);
+  answer({});
+  // A route that was checked within the last second is not checked again.
+  clock.elapsed += 1s;
+  engine.get("k", {}, [](const Result&) {});
+  engine.turn();
   pb::Reply refusal;
   refusal.set_status(pb::Reply::OVERLOADED);
   answer(refusal);
 
-  for (; clock.elapsed < 300ms; clock.elapsed += 1ms) engine.turn();
+  for (; clock.elapsed < 1300ms; clock.elapsed += 1ms) engine.turn();
   EXPECT_TRUE(std::ranges::any_of(
       network.sent, [](const auto& sent) { return sent.continuation.fetch().top(); }));
 }

@@ -277,5 +277,54 @@ TEST_F(WalkerTest, PlacesThatMayBeInDifferentTopLeavesAreRefreshedAtOnce) {
   EXPECT_THAT(turn(), SizeIs(4));
 }
 
+class TopLeafTest : public WalkerTest {
+ protected:
+  TopLeafTest() {
+    walker.refresh_routes_at({"a"});
+    answer(turn().at(0), routing::top_leaf_for(listed));
+  }
+
+  const routing::Owner listed{GroupId{2}, 5};
+};
+
+TEST_F(TopLeafTest, CallsThatKeepFailingCheckItOnceASecond) {
+  size_t checks = 0;
+  for (int failure = 0; failure < 250; failure++) {
+    clock.elapsed += 10ms;
+    walker.doubt_route_at({"a"});
+    for (const auto& check : turn()) {
+      answer(check);
+      checks++;
+    }
+  }
+  EXPECT_EQ(checks, 2);
+}
+
+TEST_F(TopLeafTest, ACopyThatOthersKeepFreshStillOverrulesADoubtedRoute) {
+  walker.routes().learn({}, {kFirstGroup, 9});
+  for (int failure = 0; failure < 8; failure++) {
+    clock.elapsed += 500ms;
+    walker.refresh_routes_at({"a"});
+    answer(turn().at(0));
+    walker.doubt_route_at({"a"});
+    for (const auto& check : turn()) answer(check);
+  }
+  EXPECT_EQ(walker.routes().find({"a"}), listed);
+}
+
+TEST_F(TopLeafTest, OneThatHasNotChangedIsLearntAgainOnlyWhereItsRouteIsMissing) {
+  const auto check = [&] {
+    walker.refresh_routes_at({"a"});
+    answer(turn().at(0));
+  };
+  walker.routes().trim(0);
+  walker.routes().learn({"a", "b"}, listed);
+  check();
+  EXPECT_EQ(walker.routes().find({"z"}), std::nullopt);
+  walker.routes().trim(0);
+  check();
+  EXPECT_EQ(walker.routes().find({"z"}), listed);
+}
+
 }  // namespace
 }  // namespace roamtree::walk
