@@ -105,6 +105,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [relays-by-price](relays-by-price.md) | Whether to go through a relay, and which |
 | [openings](openings.md) | Where the time of an opening goes, and what shortens it |
 | [openings-before-relays](openings-before-relays.md) | The first trace of an opening, in the simulator |
+| [three-blind-spots](three-blind-spots.md) | Demand that was cut off, loads that were priced as writes, and routes that were learnt at every timeout |
 | [pacing](pacing.md) | How long to let work gather |
 | [one-plan](one-plan.md) | One objective for cuts, joins and moves, and paying for a move before it is made |
 | [hot-ranges](hot-ranges.md) | Cutting by load, and spreading a bulk load |
