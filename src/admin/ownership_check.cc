@@ -60,6 +60,7 @@ void OwnershipCheck::surveyed(const ClusterStatus& status) {
 void OwnershipCheck::receive(const pb::RescueAnswer& answer) {
   if (nonce_ == 0 || answer.nonce() != nonce_) return;
   answers_[GroupId{answer.group()}] = answer;
+  has_met_a_rescue_ |= answer.state().frozen();
   end_round();
 }
 

@@ -29,6 +29,8 @@ class OwnershipCheck {
   bool is_done() const { return is_done_; }
   // Once done: a line for each of the first few disputed ranges, or "".
   std::string disputes() const;
+  // Whether a group answered in the middle of a rescue, which has yet to give each key one owner.
+  bool has_met_a_rescue() const { return has_met_a_rescue_; }
 
  private:
   void end_round();
@@ -44,6 +46,7 @@ class OwnershipCheck {
   KeyRanges shared_{KeyRange{}};
   KeyRanges unowned_{KeyRange{}};
   bool is_done_ = false;
+  bool has_met_a_rescue_ = false;
 };
 
 // "from "a" to "b"", or "to the end".

@@ -185,6 +185,13 @@ void VerifyTask::begin_audits() {
 void VerifyTask::finish_if_done() {
   if (!ownership_.is_done()) return;
   if (const std::string disputes = ownership_.disputes(); !disputes.empty()) {
+    if (ownership_.has_met_a_rescue()) {
+      return finish(
+          Outcome::kRefused,
+          fmt::format("A rescue has yet to give each key one owner:\n{}"
+                      "Wait for `roamtree rescue` to end, or run it again if it was cut short.",
+                      disputes));
+    }
     return finish(Outcome::kNo, fmt::format("The groups disagree about who holds which keys:\n{}"
                                             "Run `roamtree rescue` to give each key one owner.",
                                             disputes));

@@ -98,6 +98,7 @@ void ChangeStream::restore(const pb::SavedGroup& saved) {
   renewed_ = routing::to_ranges(saved.stream().renewed());
   waited_ms_ = saved.stream().waited_ms();
   restored_at_ = saved.stream().offset();
+  overflowed_until_ = 0;
   log_ = ChangeLog({saved.stream().offset(), saved.stream().digest()});
   secret_ = saved.stream().secret();
   keyed_after_ = saved.stream().keyed_after();
@@ -162,7 +163,8 @@ void ChangeStream::add(const walk::Change& change) {
 }
 
 void ChangeStream::commit() {
-  if (gathered_.size() > most_bytes_of_changes()) {
+  const bool overflows = gathered_.size() > most_bytes_of_changes();
+  if (overflows) {
     begin(command_);
     gathered_.shrink_to_fit();
     add({.kind = Kind::kGap});
@@ -175,6 +177,7 @@ void ChangeStream::commit() {
     log_.append(rest.substr(0, gathered_sizes_[index]));
     rest.remove_prefix(gathered_sizes_[index++]);
   }
+  if (overflows) overflowed_until_ = log_.end().offset;
   if (has_subscriptions()) return;
   log_.drop_all();
   adoptions_.clear();

@@ -58,6 +58,8 @@ class ChangeStream final : public tree::RowObserver {
   // The offset at which this replica began, after a start or a snapshot. Other members may have
   // what lies before it. Zero once this one has dropped a record, since they would have too.
   uint64_t missed_until() const { return log_.first_offset() == restored_at_ ? restored_at_ : 0; }
+  // The offset after the last gap that stands for more changes than the log could hold, or zero.
+  uint64_t overflowed_until() const { return overflowed_until_; }
   const ChangeLog& log() const { return log_; }
   void drop_oldest() { log_.drop_oldest(); }
   void drop_oldest_attachment() { log_.drop_oldest_attachment(); }
@@ -122,6 +124,7 @@ class ChangeStream final : public tree::RowObserver {
   uint64_t waited_ms_ = 0;
   ChangeLog log_;
   uint64_t restored_at_ = 0;
+  uint64_t overflowed_until_ = 0;
   std::deque<Adoption> adoptions_;
 
   Command command_;
