@@ -1,6 +1,6 @@
 # D25: a given-up write that was already running overtook later commands
 
-**Status: fixed, but for writes of one batch.** A command at a gateway waits for every earlier write to its keys that is running, whatever is known of that write's client.
+**Status: fixed, but for writes of one batch.** A command at a gateway waits for every earlier write to its keys that is running, whatever is known of that write's client. [Rounds on a hot key](rounds-on-a-hot-key.md) has since changed which writes make a batch.
 
 ## How it showed
 

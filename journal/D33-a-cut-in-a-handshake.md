@@ -1,6 +1,6 @@
 # D33: a cut that began as a client connected let its given-up write undo a sale
 
-**Status: fixed.** A connection whose handshake took 20 ms or more is dated from before that.
+**Status: fixed.** A connection whose handshake took 0.1 s or more is dated from before that. The bound was at first 20 ms, and the cost below is of that form.
 
 **Found by** a tester of clients. A cut of under half a second lost a handshake's last packet and a `SET`. The client gave up, and sold the key on another connection. The closed socket's retransmission then made the connection, and the `SET` ran, in 24 of 24 rounds. 0.8.0 did the same.
 

@@ -1,6 +1,6 @@
 # D38: over a long round trip, a gateway refuses most pipelined writes to a hot key
 
-**Status: open.** No fix has been tried.
+**Status: fixed.** [Rounds on a hot key](rounds-on-a-hot-key.md) has the fix. What follows tells of the code before it.
 
 **Found by** a tester of the gateway, with no fault. 54 clients used one key on a cluster with a round trip of 100 ms. Each command took about 2 s, and 55 of 73 pipelines (`SET`, `GET`, `SET`) were refused. At 20 ms none was.
 
@@ -10,4 +10,4 @@
 
 **What could be done.** A longer window would widen [D25](D25-a-running-write-overtakes-a-sale.md), which loses data. Writes whose clients are shown to be still there could start together.
 
-**Test.** Both scripts in `tests/open_bugs/D38` are expected to fail. The control of `a_hot_key_far_from_its_home.py` has a round trip of 20 ms. That of `far_clients_hold_up_near_ones.py` has all 48 clients beside the gateway. That script was first written for 70 ms, where the tester's control had passed. But on a busy machine its control lost from 2% to 10% of the pipelines there, and the older build up to 17%: 48 near clients are enough for the first case. So it uses 60 ms, where the fault does not show in every run.
+**Tests.** `HotKeyTest.ItHasNoQueueThoughAWriteTakesLongerThanATenthOfASecond` and `FarClientsGetNoNearOneRefused` fail without the fix.

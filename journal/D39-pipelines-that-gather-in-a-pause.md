@@ -1,6 +1,6 @@
 # D39: after a pause, a gateway refuses most pipelines that came in several packets to one key
 
-**Status: open.** It is a cost of [D28](D28-a-write-that-came-in-a-pause.md)'s fix, which stays because a lost sale is worse.
+**Status: fixed.** [Rounds on a hot key](rounds-on-a-hot-key.md) has the fix. What follows tells of the code before it.
 
 **Found by** a tester of the gateway. 600 live clients each sent `SET seat NX` and `GET seat` at the end of a pause of 0.15 s, and 599 `SET`s were refused. Before that fix none was. Most pipelines that come in one packet have been mended since. Of those that come in two, 99 of 100 are still refused.
 
@@ -12,4 +12,4 @@ By a reading of the code, a connection's `SegmentCount` is brought up to date on
 
 **What could be done.** Those 10 ms are the longest tick that a kernel may have. Using the real tick would refuse fewer, but run more in single file. The count could also be renewed after any read of more than one packet. Neither was tried.
 
-**Test.** Both scripts in `tests/open_bugs/D39` are expected to fail. The control of `pipelines_gather_in_a_pause.py` sends each pipeline in one packet. In that of `one_packet_after_a_long_command.py`, the earlier command is short.
+**Tests.** `test_a_brief_pause_refuses_no_pipeline` and `SequencerTest.PipelinesThatGatheredInAPauseAllRunInAFewRounds`.

@@ -1,6 +1,6 @@
 # D40: a hot key queues if its `SET`s alternate with `DEL`s that wait for the budget of rows
 
-**Status: open.** No fix has been tried. It is a regression from [D25](D25-a-running-write-overtakes-a-sale.md)'s fix, which stays because a lost sale is worse.
+**Status: fixed.** [Rounds on a hot key](rounds-on-a-hot-key.md) has the fix. What follows tells of the code before it.
 
 **Found by** a tester of the gateway, with no fault. 450 clients used one key: a third sent `GET`, a third `SET`, and a third a pipeline that ended in a `DEL`. Another 16 used up the budget of rows.
 
@@ -14,4 +14,4 @@ Nothing timed out without the `SET`s, or without the 16. Nothing was lost.
 
 **Cause.** This is from reading the code. Only a `DEL` is spared the wait for another `DEL` that has taken its place. A `SET` waits for every earlier one, however new, since it might erase the sale. Later `DEL`s wait for that `SET` once it runs or is 0.1 s old. So the two alternate in small batches.
 
-**Test.** `tests/open_bugs/D40` is expected to fail. It has a round trip of 70 ms, and its control has no `SET`s.
+**Test.** `HotKeyTest.SetsDoNotAlternateWithDelsThatWaitForTheBudget` fails without the fix.

@@ -1,6 +1,7 @@
 """Once a gateway has answered a command on a key, no write to it that was given up earlier takes
 effect."""
 
+import collections
 import contextlib
 import ctypes
 import signal
@@ -240,16 +241,37 @@ def test_a_later_command_does_not_hide_that_a_write_came_early_in_a_pause(cluste
     assert buyer("GET", key) == "sold"
 
 
-def test_a_brief_pause_refuses_no_pipeline_that_came_in_one_piece(cluster, new_gateway, key):
+@pytest.mark.parametrize("packets", ["one", "two", "one-after-a-command-of-several"])
+def test_a_brief_pause_refuses_no_pipeline(cluster, new_gateway, key, packets):
     gateway = warm_gateway(cluster, new_gateway)
-    wires = [gateway.wire() for _ in range(2)]
+    wires = [gateway.wire() for _ in range(30)]
+    greeting = "x" * (200_000 if packets.endswith("several") else 1)
     for wire in wires:
-        assert wire("ECHO", "here") == "here"
+        wire.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        assert wire("ECHO", greeting) == greeting
+    sale, read = ("SET", key, "sold", "NX"), ("GET", key)
     with briefly_paused(gateway):
         time.sleep(0.15)
         for wire in wires:
-            wire.send(("SET", key, "sold", "NX"), ("GET", key))
-    assert {wire.read() for wire in wires} == {"OK", None}
+            for commands in [[sale], [read]] if packets == "two" else [[sale, read]]:
+                wire.send(*commands)
+    assert collections.Counter((wire.read(), wire.read()) for wire in wires) == {
+        ("OK", "sold"): 1, (None, "sold"): len(wires) - 1}
+
+
+def test_writes_that_gathered_in_a_pause_run_in_the_order_in_which_they_came(cluster, new_gateway, key):
+    gateway = warm_gateway(cluster, new_gateway)
+    buyer = gateway.wire()
+    assert buyer("ECHO", "here") == "here"
+    with briefly_paused(gateway):
+        # So many that the next is accepted some turns after the sale is read.
+        crowd = [gateway.wire() for _ in range(130)]
+        late = gateway.wire()
+        late.send(("SET", key, "held"))
+        time.sleep(0.3)
+        buyer.send(("SET", key, "sold"))
+    assert (late.read(), buyer.read()) == ("OK", "OK")
+    assert crowd[-1]("GET", key) == "sold"
 
 
 def test_the_end_of_a_long_del_does_not_follow_a_later_sale(new_cluster, new_gateway):

@@ -82,14 +82,9 @@ bool Connection::wants_input(Instant now) const {
 bool Connection::converse(std::span<char> buffer, Instant now) {
   const size_t bytes = wants_input(now) ? read(buffer) : 0;
   if (stream_->is_broken()) return false;
-  const bool ends_silence = bytes > 0 && caller_.presence.was_silent(now);
-  if (ends_silence) stream_->acknowledge_now();
+  if (bytes > 0 && caller_.presence.was_silent(now)) stream_->acknowledge_now();
   const bool has_unread = stream_->may_read();
   caller_.presence.note_input(now, bytes, has_unread, stream_->input_came_after());
-  // The date matters only if the input may be late. Asking after a silence keeps the count fresh.
-  if (ends_silence || (bytes > 0 && stream_->input_came_after() < now - kLateAfter / 2)) {
-    if (const auto age = stream_->age_of_input()) caller_.presence.date_input(now - *age);
-  }
   conversation_.note_unread_input(has_unread);
   const size_t output_before = conversation_.output().size();
   const bool has_commands_left = conversation_.advance(kCommandsPerTurn);

@@ -49,7 +49,6 @@ Conversation::Conversation(SharedState& shared_state, uint64_t id, StartCall sta
 void Conversation::receive(std::string_view bytes) {
   reader_.feed(bytes);
   starved_ = false;
-  commands_in_input_ = 0;
 }
 
 void Conversation::complete(Ticket ticket, Result result) {
@@ -116,7 +115,6 @@ size_t Conversation::read_commands(size_t most) {
     starved_ = !words && !must_skip_fault();
     if (starved_) break;
     context_.shared_state.counters.commands++;
-    commands_in_input_++;
     if (!words) {
       pipeline_.add(plan_for_fault(reader_, context_), 0);
       reader_.skip_command();

@@ -61,10 +61,6 @@ class Conversation {
   bool is_backed_up() const;
   // Whether every command that has arrived has been answered.
   bool is_idle() const { return starved_ && !has_unread_input_ && !login_ && pipeline_.is_empty(); }
-  // Whether the last input has completed one command at most, and nothing has come behind it.
-  bool is_command_alone() const {
-    return commands_in_input_ <= 1 && !reader_.has_more() && !has_unread_input_;
-  }
   // Whether all the output that there will ever be has been consumed.
   bool is_over() const;
   // Whether a scan has failed by closing, so that the end of the connection is its only answer.
@@ -95,7 +91,6 @@ class Conversation {
   RequestReader reader_;
   // The reader holds no whole command.
   bool starved_ = true;
-  size_t commands_in_input_ = 0;
   bool has_unread_input_ = false;
   bool input_ended_ = false;
   std::optional<Words> login_;

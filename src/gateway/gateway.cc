@@ -23,6 +23,8 @@ constexpr Duration kStrangersTimePerTurn = 5ms;
 // Strangers may have one part in this many of the memory for buffers.
 constexpr size_t kStrangersShare = 8;
 constexpr int kMostAcceptsPerTurn = 64;
+// Under a flood, some connection is always unread.
+constexpr int kMostTurnsToCatchUp = 20;
 // The timeouts that a sweep enforces are a second or more.
 constexpr Duration kSweepInterval = 500ms;
 // The gateway wakes for each sweep, so it has been paused if a turn takes this long.
@@ -78,7 +80,8 @@ std::optional<std::string> Gateway::listen() {
 void Gateway::run() {
   while (listener_ || (!connections_.empty() && clock_.now() < abandon_at_)) {
     wait();
-    look_for_pause();
+    // This poll may have ended before the pause, or for it, so only the next shows what has come.
+    const bool has_just_woken = look_for_pause();
     if (tls_) clock_watch_.look(clock_.now());
     if (stopping_ && listener_) wind_down();
     if (may_accept_) {
@@ -86,13 +89,16 @@ void Gateway::run() {
       // New connections are read in the same turn as the others, whose calls may have come later.
       take_events(0ns);
     }
-    sequencer_.start_added();
+    if (turns_to_catch_up_ == 0 || --turns_to_catch_up_ == 0) sequencer_.start_added();
     take_completions();
     if (clock_.now() >= sweep_at_) {
       drop_overdue();
       take_snapshot();
     }
     serve_due();
+    if (!has_just_woken && due_users_.empty() && due_strangers_.empty() && !may_accept_) {
+      turns_to_catch_up_ = std::min(turns_to_catch_up_, 1);
+    }
   }
 }
 
@@ -159,10 +165,15 @@ size_t Gateway::take_events(Duration timeout) {
   return events.size();
 }
 
-void Gateway::look_for_pause() {
+bool Gateway::look_for_pause() {
   const Instant now = clock_.now();
-  if (now - std::exchange(awake_at_, now) < kPause) return;
-  for (const auto& [id, connection] : connections_) connection->caller().presence.note_pause(now);
+  const Duration gap = now - std::exchange(awake_at_, now);
+  if (gap >= kPause) {
+    for (const auto& [id, each] : connections_) each->caller().presence.note_pause(now);
+  }
+  if (gap < kLateAfter || turns_to_catch_up_ > 0) return false;
+  turns_to_catch_up_ = kMostTurnsToCatchUp;
+  return true;
 }
 
 void Gateway::accept_waiting() {
@@ -233,7 +244,6 @@ void Gateway::admit(net::Descriptor socket, std::string host) {
                 stream.close_detector(),
                 [this, id] { due_.push_back(id); },
                 [this, id] { return connections_.at(id)->conversation().keys_to_write(); },
-                [this, id] { return connections_.at(id)->conversation().is_command_alone(); },
                 [this, id] {
                   connections_.at(id)->conversation().note_place_awaited();
                   due_.push_back(id);

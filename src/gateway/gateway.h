@@ -77,7 +77,8 @@ class Gateway {
   void wait();
   // Polls once, and returns how many events there were.
   size_t take_events(Duration timeout);
-  void look_for_pause();
+  // Returns whether it has begun to catch up.
+  bool look_for_pause();
   void accept_waiting();
   bool has_room_for(const std::string& host) const;
   bool make_room(net::Descriptor& socket, const std::string& host);
@@ -111,6 +112,9 @@ class Gateway {
   // The poller has reported all input that had come by this time.
   Instant polled_at_ = clock_.now();
   Instant awake_at_ = clock_.now();
+  // After a pause, no call is judged until every connection has been read, so that the calls which
+  // gathered can be put in the order in which they came. This counts down the turns for that.
+  int turns_to_catch_up_ = 0;
   std::atomic<bool> stopping_ = false;
   // When connections are next checked for timeouts, and when a stop gives up waiting for them.
   Instant sweep_at_{};

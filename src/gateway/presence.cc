@@ -149,12 +149,12 @@ bool Presence::may_burst_hide_close(Instant now) const {
          input_bytes_ < kBeyondSocketsBytes && (input_bytes_ >= kBacklogBytes || was_silent(now));
 }
 
-CallDate Presence::date_call(Instant now, bool is_alone) {
+CallDate Presence::date_call(Instant now) {
   if (now - replied_at_ >= kLateAfter && std::exchange(has_undated_input_, false)) {
     last_input_at_ = std::min(last_input_at_, now - delivery_().since_input);
   }
   const Instant latest = std::max(replied_at_, std::min(now, last_input_at_));
-  return {is_alone ? latest : std::clamp(input_came_after_, replied_at_, latest), latest};
+  return {std::clamp(input_came_after_, replied_at_, latest), latest};
 }
 
 bool Presence::was_silent(Instant now) const {

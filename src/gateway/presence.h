@@ -49,24 +49,17 @@ namespace roamtree::gateway {
 inline constexpr Duration kTimeForDeparted = 500ms;
 
 // A write may have been given up by the time of a call that comes this much later. It is shorter
-// than a client's read timeout, and far longer than a write takes without a fault. Otherwise the
-// writes to a hot key would queue.
+// than a client's read timeout.
 inline constexpr Duration kLateAfter = 100ms;
 
 // More than the sockets at both ends of a connection can hold.
 inline constexpr size_t kBeyondSocketsBytes = 16 << 20;
-
-// The kernel counts time in ticks of at most this.
-inline constexpr Duration kKernelTick = 10ms;
 
 // The bounds of when a call reached the kernel, which dates only a connection's last input.
 struct CallDate {
   Instant earliest = kNever;
   // Its client had not given it up before this, or else the close is just behind that input.
   Instant latest = kNever;
-
-  // A call that came at this time or later may have been sent in place of this one.
-  Instant replaceable_from() const { return std::max(earliest + kLateAfter, latest - kKernelTick); }
 };
 
 enum class Departure { kHungUp, kHungUpAfterWaiting, kGone };
@@ -91,10 +84,6 @@ class Presence {
   // Call it after each chance to read, even if that gave no bytes. None of them reached the
   // kernel before `came_after`.
   void note_input(Instant now, size_t bytes, bool has_unread, Instant came_after = kNever);
-  // All of the last input came at this time, by the kernel's ticks.
-  void date_input(Instant time) {
-    input_came_after_ = std::max(input_came_after_, time - kKernelTick);
-  }
   void note_reply(Instant now);
   // Every command that has arrived has been answered.
   void note_idle();
@@ -110,8 +99,8 @@ class Presence {
   // Whether input that comes now may have been lost and sent again, with a close behind it.
   bool was_silent(Instant now) const;
   // Dates a call that is judged now. Neither bound is earlier than the last reply, which brings
-  // evidence for all that went before. `is_alone` tells that the input held no other command.
-  CallDate date_call(Instant now, bool is_alone = true);
+  // evidence for all that went before.
+  CallDate date_call(Instant now);
   // When the oldest of the commands since the connection was last idle was read, or kNever.
   Instant busy_since() const { return busy_since_; }
   bool has_departed() const { return departure_.has_value(); }

@@ -39,47 +39,45 @@ std::optional<Call> shorten(const Call& call, const std::string& key) {
   return part;
 }
 
-CallDate date_call(Caller& caller, Instant now) {
-  return caller.presence.date_call(now, caller.is_command_alone());
-}
-
 }  // namespace
 
 void Sequencer::add(Caller& caller, Ticket ticket, Call call) {
-  const Place place = claim_place(caller, ticket);
-  if (place.number != 0) writes_.at(place.number).taken_by = nullptr;
-  added_.push_back({.origin = {caller.connection, ticket, place.number},
+  const uint64_t number = claim_place(caller, ticket);
+  added_.push_back({.origin = {caller.connection, ticket, number},
                     .call = std::move(call),
                     .caller = &caller,
-                    .date = place.date,
-                    .is_overtaken = place.is_overtaken,
-                    .has_taken_place = place.number != 0});
+                    .date = number == 0 ? CallDate{} : writes_.at(number).member.date,
+                    .has_taken_place = number != 0});
 }
 
 void Sequencer::take_place(Caller& caller, Ticket ticket, const std::string& key) {
   const Instant now = clock_.now();
-  const CallDate date = date_call(caller, now);
-  places_.emplace(
-      std::tuple(caller.connection, ticket.job, ticket.call),
-      Place{++last_number_, date,
-            now - date.earliest >= kLateAfter && is_overtaken(caller.connection, key, date)});
-  add_write(caller, last_number_, key, date);
-  Write& write = writes_.at(last_number_);
-  write.taken_by = &caller;
-  uses_.note(now, date.latest, caller.connection, {.kind = Call::Kind::kErase, .key = key});
+  CallDate date = caller.presence.date_call(now);
   // No reply leaves while it waits, so the one before it is no evidence against later calls.
-  write.pipeline_began = caller.presence.busy_since();
-  if (write.pipeline_began < date.earliest)
-    by_pipeline_.emplace(key, write.pipeline_began, last_number_);
+  date.earliest = std::min(date.earliest, caller.presence.busy_since());
+  add_write(caller, ++last_number_, key, date);
+  places_.emplace(std::tuple(caller.connection, ticket.job, ticket.call), last_number_);
+  unawaited_.emplace(std::pair(key, last_number_), &caller);
+  uses_.note(now, caller.connection, {.kind = Call::Kind::kErase, .key = key});
 }
 
 void Sequencer::give_up_place(const Caller& caller, Ticket ticket) {
-  note_end({caller.connection, ticket, claim_place(caller, ticket).number});
+  note_end({caller.connection, ticket, claim_place(caller, ticket)});
 }
 
-Sequencer::Place Sequencer::claim_place(const Caller& caller, Ticket ticket) {
+uint64_t Sequencer::claim_place(const Caller& caller, Ticket ticket) {
   const auto place = places_.extract({caller.connection, ticket.job, ticket.call});
-  return place ? place.mapped() : Place{};
+  if (!place) return 0;
+  unawaited_.erase({writes_.at(place.mapped()).key, place.mapped()});
+  return place.mapped();
+}
+
+// All at once, or each would start only when the one before it had ended.
+void Sequencer::await_places(const std::string& key, uint64_t number) {
+  const auto first = unawaited_.lower_bound({key, 0});
+  const auto last = unawaited_.lower_bound({key, number});
+  for (auto place = first; place != last; ++place) place->second->note_place_awaited();
+  unawaited_.erase(first, last);
 }
 
 void Sequencer::release_held() {
@@ -119,15 +117,11 @@ void Sequencer::start_added() {
   if (now >= next_placing_) place_old_writes(now);
   for (Waiting& waiting : added_) {
     if (waiting.date.latest != kNever) continue;
-    waiting.date = date_call(*waiting.caller, now);
+    waiting.date = waiting.caller->presence.date_call(clock_.now());
     waiting.is_read_late = now - waiting.date.earliest >= kLateAfter;
   }
   if (std::ranges::any_of(added_, &Waiting::is_read_late)) {
-    // A write goes before every call of this turn that it would be refused for, if it can.
-    std::ranges::stable_sort(added_, {}, [](const Waiting& each) {
-      const Instant latest = each.date.latest;
-      return each.call.is_write() ? std::min(latest, each.date.replaceable_from() - 1ns) : latest;
-    });
+    std::ranges::stable_sort(added_, {}, [](const Waiting& each) { return each.date.latest; });
   }
   for (Waiting& waiting : std::exchange(added_, {})) {
     if (waiting.held_since == kNever &&
@@ -166,7 +160,7 @@ void Sequencer::judge(Waiting waiting) {
 }
 
 void Sequencer::note_use(Instant now, const Waiting& waiting) {
-  uses_.note(now, waiting.date.latest, waiting.origin.connection, waiting.call);
+  uses_.note(now, waiting.origin.connection, waiting.call);
 }
 
 bool Sequencer::admit_write(Waiting& waiting) {
@@ -177,14 +171,8 @@ bool Sequencer::admit_write(Waiting& waiting) {
   const auto is_used_since = [&](Instant time) {
     return uses_.by_another_since(time, waiting.origin.connection, waiting.call.key);
   };
-  // Once it has its place, later calls wait for it.
-  if (waiting.is_read_late && !has_its_place(waiting)) {
-    waiting.is_overtaken = is_overtaken(waiting.origin.connection, waiting.call.key, waiting.date);
-  }
   const Instant safe_from = waiting.has_taken_place ? waiting.date.latest - kLateAfter : kNever;
-  const Presence::Verdict verdict =
-      waiting.is_overtaken ? kRefuse
-                           : presence.judge_write(now, held_for, safe_from, is_used_since);
+  const Presence::Verdict verdict = presence.judge_write(now, held_for, safe_from, is_used_since);
   if (verdict == kBegin || verdict == kRefuse)
     reservation_.note_write(now, waiting.origin.connection);
   if (verdict == kRefuse || (verdict != kBegin && held_for >= timeout_)) {
@@ -204,7 +192,7 @@ bool Sequencer::admit_write(Waiting& waiting) {
       add_write(*waiting.caller, number, waiting.call.key, date);
       if (verdict != kBegin) note_use(now, waiting);
     }
-    if (may_have_left) blocking_.emplace(waiting.call.key, number);
+    if (may_have_left) queues_.at(waiting.call.key).note_blocking(number);
     if (!waiting.call.write.should_give_up) stop_retries_if_departed(waiting);
   }
   if (verdict == kBegin) return true;
@@ -218,23 +206,12 @@ bool Sequencer::admit_write(Waiting& waiting) {
   return false;
 }
 
-bool Sequencer::is_overtaken(uint64_t connection, const std::string& key, CallDate date) const {
-  const Instant late = date.replaceable_from();
-  // Those that are held have not used the key yet.
-  for (auto other = by_key_.lower_bound({key, Instant::min(), 0});
-       other != by_key_.end() && std::get<std::string>(*other) == key; ++other) {
-    const Write& write = writes_.at(std::get<uint64_t>(*other));
-    if (write.connection != connection && write.date.latest >= late) return true;
-  }
-  return uses_.by_a_call_from(late, connection, key);
-}
-
 void Sequencer::add_write(const Caller& caller, uint64_t number, const std::string& key,
                           CallDate date) {
   const auto has_departed = std::make_shared<std::atomic<bool>>(caller.presence.has_departed());
-  by_key_.emplace(key, date.earliest, number);
-  writes_.emplace_hint(writes_.end(), number,
-                       Write{caller.connection, key, date, has_departed, {}});
+  const WriteQueue::Member member{number, caller.connection, date};
+  queues_[key].add(member);
+  writes_.emplace_hint(writes_.end(), number, Write{member, key, has_departed, {}});
 }
 
 void Sequencer::stop_retries_if_departed(Waiting& waiting) {
@@ -264,7 +241,7 @@ bool Sequencer::start_or_wait(Waiting waiting, Timeout timeout) {
   }
   if (write != nullptr && !shortened) {
     next_timeout_ = std::min(next_timeout_, waiting.since + timeout_);
-    if (write->taken_by != nullptr) write->taken_by->note_place_awaited();
+    await_places(write->key, waiting.origin.number);
     write->followers.push_back(std::move(waiting));
     return false;
   }
@@ -289,61 +266,36 @@ Timeout Sequencer::time_left(const Waiting& waiting) const {
 
 void Sequencer::note_running(uint64_t number) {
   if (const auto write = writes_.find(number); write != writes_.end()) {
-    blocking_.emplace(write->second.key, number);
+    write->second.started_at = clock_.now();
+    queues_.at(write->second.key).note_blocking(number);
   }
 }
 
 Sequencer::Write* Sequencer::write_to_wait_for(const Waiting& waiting) {
-  if (by_key_.empty()) return nullptr;
+  if (queues_.empty()) return nullptr;
   const std::optional<KeyRange> range = waiting.call.range();
   if (!range) return nullptr;
-  const auto first_of = [&](const std::string& key) {
-    return by_key_.lower_bound({key, Instant::min(), 0});
-  };
-  auto low = first_of(range->low);
-  auto high = range->high.empty() ? by_key_.end() : first_of(range->high);
-  const bool reverse = waiting.call.scan.reverse;
-  while (low != high) {
-    const auto& key = std::get<std::string>(reverse ? *std::prev(high) : *low);
-    if (Write* write = write_to_wait_for(waiting, key)) return write;
-    if (reverse) {
-      high = first_of(key);
-    } else {
-      low = first_of(successor_of(key));
-    }
-  }
-  return nullptr;
-}
-
-// Of several blocking writes it finds the last, which is the likeliest to end last.
-Sequencer::Write* Sequencer::write_to_wait_for(const Waiting& waiting, const std::string& key) {
-  const auto later = blocking_.lower_bound({key, waiting.origin.number});
-  if (later != blocking_.begin() && std::prev(later)->first == key) {
-    return &writes_.at(std::prev(later)->second);
-  }
-  if (Write* write = old_write_in(by_key_, waiting, key)) return write;
-  // Each such erase would look older than the next, and they would run in single file.
-  if (waiting.has_taken_place && waiting.call.kind == Call::Kind::kErase) return nullptr;
-  return old_write_in(by_pipeline_, waiting, key);
-}
-
-Sequencer::Write* Sequencer::old_write_in(const DatedWrites& dated, const Waiting& waiting,
-                                          const std::string& key) {
   const auto own = writes_.find(waiting.origin.number);
-  const Instant came_by = own == writes_.end() ? waiting.since : own->second.date.latest;
-  const auto too_recent = dated.upper_bound({key, came_by - kLateAfter, UINT64_MAX});
-  for (auto old = dated.lower_bound({key, Instant::min(), 0}); old != too_recent;
-       old = dated.upper_bound({key, std::get<Instant>(*old), UINT64_MAX})) {
-    const uint64_t number = std::get<uint64_t>(*old);
-    Write& write = writes_.at(number);
-    // A write of the same connection is of the same command, and so came at the same time.
-    if (number < waiting.origin.number && write.connection != waiting.origin.connection)
-      return &write;
+  const WriteQueue::Member call =
+      own != writes_.end()
+          ? own->second.member
+          : WriteQueue::Member{
+                waiting.origin.number, waiting.origin.connection, {waiting.since, waiting.since}};
+  auto low = queues_.lower_bound(range->low);
+  auto high = range->high.empty() ? queues_.end() : queues_.lower_bound(range->high);
+  const Instant now = clock_.now();
+  while (low != high) {
+    const WriteQueue& queue = (waiting.call.scan.reverse ? --high : low++)->second;
+    if (const auto number = queue.write_to_wait_for(call, now)) return &writes_.at(*number);
   }
   return nullptr;
 }
 
 bool Sequencer::note_result(const Origin& origin, const Result& result) {
+  const auto write = writes_.find(origin.number);
+  if (write != writes_.end() && (result.ok() || result.outcome == Outcome::kNo)) {
+    queues_.at(write->second.key).note_answer(write->second.started_at, clock_.now());
+  }
   note_end(origin);
   auto scan = shortened_.extract(origin.number);
   if (!scan) return true;
@@ -362,9 +314,9 @@ void Sequencer::note_end(const Origin& origin) {
   if (found == writes_.end()) return;
   Write ended = std::move(found->second);
   writes_.erase(found);
-  by_key_.erase({ended.key, ended.date.earliest, origin.number});
-  by_pipeline_.erase({ended.key, ended.pipeline_began, origin.number});
-  blocking_.erase({ended.key, origin.number});
+  const auto queue = queues_.find(ended.key);
+  queue->second.erase(ended.member);
+  if (queue->second.is_empty()) queues_.erase(queue);
   std::vector<uint64_t> started;
   for (Waiting& waiting : ended.followers) {
     const Timeout left = time_left(waiting);
@@ -379,9 +331,9 @@ void Sequencer::note_end(const Origin& origin) {
 void Sequencer::note_departure(Caller& caller, Departure departure) {
   if (!caller.presence.note_departure(clock_.now(), departure)) return;
   for (const auto& [number, write] : writes_) {
-    if (write.connection != caller.connection) continue;
+    if (write.member.connection != caller.connection) continue;
     *write.has_departed = true;
-    blocking_.emplace(write.key, number);
+    queues_.at(write.key).note_blocking(number);
   }
 }
 

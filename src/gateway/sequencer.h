@@ -2,14 +2,10 @@
 // take effect after a command that the client sends later, on another connection. It does no I/O.
 //
 //  1. A write begins only if its connection's Presence (presence.h) allows that.
-//  2. A call waits for every earlier write to its keys that is running, since any client may have
-//     left unseen. It also waits for those that have yet to start, if their client may have left,
-//     or if they may have come a tenth of a second before it, and been given up by then. A write
-//     has its *place* in that order before its wave has begun, if it was read late, and once it has
-//     been held for that long. One that is read only after a call that may have been sent in its
-//     place is refused.
-//     **A write's age counts from the earliest that it can have come, to the latest that the other
-//     call can have.** Calls that are read late go in the order of their connections' last input,
+//  2. A call waits for the earlier writes to its keys that may have been given up unseen
+//     (write_queue.h). A write has its *place* in that order once it may begin. It has it sooner if
+//     it was read late, has been held for a tenth of a second, or waits in its pipeline
+//     (pipeline.h). Calls that are read late go in the order of their connections' last input,
 //     since a client gives up only after that.
 //  3. The running writes of a client that has left soon stop being retried. If one then ends in
 //     "unknown", the library keeps it before all later calls (client/abandoned_writes.h).
@@ -19,12 +15,9 @@
 //     the order in which they came.
 //  6. A scan may have all its rows before it reaches such a write. So it first runs *shortened*, up
 //     to that key, and waits only if that gives too few.
-//
-// Other writes that have waited for the same ones start together, so a hot key has no queue.
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include <algorithm>
 #include <atomic>
@@ -42,6 +35,7 @@
 #include "gateway/key_uses.h"
 #include "gateway/presence.h"
 #include "gateway/reservation.h"
+#include "gateway/write_queue.h"
 
 namespace roamtree::gateway {
 
@@ -56,8 +50,6 @@ struct Caller {
   std::function<void()> wake;
   // The keys of the writes that have been read, and not yet added.
   std::function<std::vector<std::string>()> keys_to_write;
-  // Whether the last input held one command and no more, so that it dates that command.
-  std::function<bool()> is_command_alone = [] { return true; };
   // Tells that a call waits for one of the places that it has taken.
   std::function<void()> note_place_awaited = [] {};
 };
@@ -115,30 +107,19 @@ class Sequencer {
     Instant since{};
     CallDate date;
     bool is_read_late = false;
-    bool is_overtaken = false;
     bool has_taken_place = false;
     // The key at which a scan was last cut short.
     std::optional<std::string> shortened_at;
   };
-  struct Place {
-    uint64_t number = 0;
-    CallDate date;
-    bool is_overtaken = false;
-  };
   // A write that has its place.
   struct Write {
-    uint64_t connection = 0;
+    WriteQueue::Member member;
     std::string key;
-    CallDate date;
     // The library's thread reads this.
     std::shared_ptr<std::atomic<bool>> has_departed;
     std::vector<Waiting> followers;
-    // Set from `take_place` until the write is added.
-    const Caller* taken_by = nullptr;
-    Instant pipeline_began = kNever;
+    Instant started_at = kNever;
   };
-  // Keys, dates and numbers.
-  using DatedWrites = absl::btree_set<std::tuple<std::string, Instant, uint64_t>>;
 
   // It precedes every judgement, so no call that came a tenth of a second later has gone first.
   void place_old_writes(Instant now);
@@ -150,11 +131,11 @@ class Sequencer {
   bool has_its_place(const Waiting& waiting) const {
     return writes_.contains(waiting.origin.number);
   }
-  // Whether a write that was read late comes after a call that may have been sent in its stead.
-  bool is_overtaken(uint64_t connection, const std::string& key, CallDate date) const;
   void add_write(const Caller& caller, uint64_t number, const std::string& key, CallDate date);
-  // Its number is zero if the call has taken no place.
-  Place claim_place(const Caller& caller, Ticket ticket);
+  // Returns its number, or zero if the call has taken no place.
+  uint64_t claim_place(const Caller& caller, Ticket ticket);
+  // Has the writes to the key that have taken places before this number start soon.
+  void await_places(const std::string& key, uint64_t number);
   void stop_retries_if_departed(Waiting& waiting);
   // Returns whether it has started.
   bool start_or_wait(Waiting waiting, Timeout timeout);
@@ -162,8 +143,6 @@ class Sequencer {
   void note_running(uint64_t number);
   // Returns null if the call need not wait. For a scan, it is the write that it would reach first.
   Write* write_to_wait_for(const Waiting& waiting);
-  Write* write_to_wait_for(const Waiting& waiting, const std::string& key);
-  Write* old_write_in(const DatedWrites& dated, const Waiting& waiting, const std::string& key);
 
   const Duration timeout_;
   const Clock& clock_;
@@ -178,14 +157,11 @@ class Sequencer {
   uint64_t last_number_ = 0;
   // By their numbers.
   absl::btree_map<uint64_t, Write> writes_;
-  // All of them, with their earliest dates.
-  DatedWrites by_key_;
-  // Those that took their places behind a reply, with the times at which their pipelines began.
-  DatedWrites by_pipeline_;
-  // The keys and numbers of those that run, or whose client may have left.
-  absl::btree_set<std::pair<std::string, uint64_t>> blocking_;
-  // The places of those that have yet to be added, by their connections and tickets.
-  absl::btree_map<std::tuple<uint64_t, uint64_t, size_t>, Place> places_;
+  absl::btree_map<std::string, WriteQueue> queues_;
+  // The numbers of those that have yet to be added, by their connections and tickets.
+  absl::btree_map<std::tuple<uint64_t, uint64_t, size_t>, uint64_t> places_;
+  // Those of them that no call has waited for, by their keys and numbers.
+  absl::btree_map<std::pair<std::string, uint64_t>, const Caller*> unawaited_;
   // The scans that are running shortened, by their numbers.
   absl::btree_map<uint64_t, Waiting> shortened_;
   KeyUses uses_;

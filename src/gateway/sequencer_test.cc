@@ -56,7 +56,6 @@ class SequencerTest : public testing::Test, private Clock {
   // Several commands have gathered since the test began, and the last came `age` ago.
   void read_pipeline(uint64_t connection, Duration age) {
     since_input = age;
-    caller(connection).is_command_alone = [] { return false; };
     caller(connection).presence.note_input(time, 100, false, Instant{});
   }
   void send(uint64_t connection, Call call) {
@@ -64,6 +63,19 @@ class SequencerTest : public testing::Test, private Clock {
     sequencer.start_added();
   }
   void end(const std::string& name) { sequencer.note_end(running.extract(name).mapped().origin); }
+  void answer(const std::string& name) {
+    sequencer.note_result(running.extract(name).mapped().origin, {});
+  }
+  // Shows how long a write to the seat takes, and leaves one running, whose name is "last".
+  void make_busy(Duration write_time) {
+    send(7, {kPut, "seat", "0"});
+    for (const auto& [ending, next] : {std::pair("0", "1"), std::pair("1", "last")}) {
+      send(ending[0] == '0' ? 8 : 7, {kPut, "seat", next});
+      time += write_time;
+      answer(ending);
+      wait_out_holds();
+    }
+  }
   std::vector<std::string> names() const {
     std::vector<std::string> names;
     names.reserve(running.size());
@@ -106,13 +118,34 @@ TEST_F(SequencerTest, CallsWaitForARunningWriteThoughNothingShowsThatItsClientHa
 }
 
 TEST_F(SequencerTest, WritesThatCameTogetherStartTogetherHoweverLongTheyWaited) {
-  send(1, {kPut, "seat", "a"});
+  make_busy(60ms);
   send(2, {kPut, "seat", "b"});
   send(3, {kPut, "seat", "c"});
   time += 150ms;
   read_elsewhere("aisle");
-  end("a");
+  end("last");
   EXPECT_THAT(names(), ElementsAre("b", "c"));
+}
+
+TEST_F(SequencerTest, UnlessTheyCanAllRunInTurnAtOnce) {
+  make_busy(2ms);
+  send(2, {kPut, "seat", "given up"});
+  time += 50ms;
+  send(3, {kPut, "seat", "sale"});
+  time += 50ms;
+  end("last");
+  EXPECT_THAT(names(), ElementsAre("given up"));
+}
+
+TEST_F(SequencerTest, ARoundThatAFaultHasProlongedLetsNoMoreWritesStartTogether) {
+  make_busy(40ms);
+  for (const uint64_t connection : {1, 2, 3}) {
+    send(connection, {kPut, "seat", std::to_string(connection)});
+    time += 100ms;
+  }
+  time += 500ms;
+  answer("last");
+  EXPECT_THAT(names(), ElementsAre("1"));
 }
 
 TEST_F(SequencerTest, AWriteThatIsGivenUpUnseenJustAfterItCameKeepsItsOrder) {
@@ -149,42 +182,19 @@ TEST_F(SequencerTest, AWriteThatCameInAPauseGoesBeforeThoseThatCameFarLater) {
   EXPECT_THAT(names(), ElementsAre("sale"));
 }
 
-TEST_F(SequencerTest, AWriteThatIsReadLateIsRefusedIfAFarLaterCallHasGoneFirst) {
-  caller(1), caller(2), caller(3), caller(4);
+TEST_F(SequencerTest, AWriteThatIsReadOnlyAfterAFarLaterOneHasRunDoesNotUndoIt) {
+  caller(1), caller(2);
   time += 2s;
-  since_input = 200ms;
-  send(1, {kPut, "seat", "sale"});
-  send(2, {kGet, "aisle", "read"});
-  since_input = 1s;
-  send(3, {kPut, "seat", "given up"});
-  send(4, {kPut, "aisle", "given up too"});
+  send(2, {kPut, "seat", "sale"});
   wait_out_holds();
-  EXPECT_THAT(names(), ElementsAre("read", "sale"));
-  EXPECT_EQ(refused, 2);
+  end("sale");
+  since_input = 1s;
+  send(1, {kPut, "seat", "given up"});
+  wait_out_holds();
+  EXPECT_KNOWN_ISSUE("D28", !running.contains("given up"));
 }
 
-TEST_F(SequencerTest, SoIsOneThatWasReadAtOnceButHadToWaitForTheBudget) {
-  caller(1).presence.note_input(time, 100, false);
-  time += 100ms;
-  read_elsewhere("seat");
-  time += 50ms;
-  since_input = 150ms;
-  send(1, {kErase, "seat", "given up"});
-  EXPECT_EQ(refused, 1);
-}
-
-TEST_F(SequencerTest, AndOneThatTakesItsPlaceLate) {
-  caller(1).presence.note_input(time, 100, false);
-  time += 100ms;
-  read_elsewhere("seat");
-  time += 50ms;
-  since_input = 150ms;
-  sequencer.take_place(caller(1), {}, "seat");
-  send(1, {kErase, "seat", "given up"});
-  EXPECT_EQ(refused, 1);
-}
-
-TEST_F(SequencerTest, AndOneThatCameInAPauseWithALaterCommandBehindIt) {
+TEST_F(SequencerTest, AWriteThatCameInAPauseKeepsItsOrderWithALaterCommandBehindIt) {
   caller(1);
   time += 1s;
   read_pipeline(1, 15ms);
@@ -208,38 +218,19 @@ TEST_F(SequencerTest, SuchAWriteKeepsItsOrderBehindOneThatIsKnownToBeRecent) {
   EXPECT_EQ(refused, 0);
 }
 
-TEST_F(SequencerTest, SuchAWriteIsRefusedOnlyForACallThatCameAfterItsClientsLastInput) {
-  caller(1), caller(2);
-  time += 900ms;
-  read_elsewhere("aisle");
-  time += 100ms;
-  read_elsewhere("seat");
-  for (const uint64_t connection : {1, 2}) read_pipeline(connection, 15ms);
-  send(1, {kPut, "seat", "given up"});
-  send(2, {kPut, "aisle", "still wanted"});
-  wait_out_holds();
-  EXPECT_THAT(names(), ElementsAre("still wanted"));
-  EXPECT_EQ(refused, 1);
-}
-
-TEST_F(SequencerTest, NorForOneThatCameJustBeforeAndIsReadInTheSameTurn) {
-  caller(1), caller(2);
+TEST_F(SequencerTest, PipelinesThatGatheredInAPauseAllRunInAFewRounds) {
+  for (uint64_t connection = 1; connection <= 100; connection++) caller(connection);
   time += 150ms;
-  since_input = 20ms;
-  caller(2).presence.date_call(time);
-  sequencer.add(caller(2), {}, {.kind = kScan, .value = "scan"});
-  read_pipeline(1, 15ms);
-  send(1, {kPut, "seat", "still wanted"});
-  EXPECT_THAT(names(), ElementsAre("still wanted"));
-  EXPECT_EQ(refused, 0);
-}
-
-TEST_F(SequencerTest, NorForItsOwnCommandsOtherCalls) {
-  caller(1);
-  time += 150ms;
-  read_pipeline(1, 1ms);
-  for (const char* name : {"first", "second"}) sequencer.add(caller(1), {}, {kErase, "seat", name});
+  for (uint64_t connection = 1; connection <= 100; connection++) {
+    read_pipeline(connection, 1ms);
+    sequencer.add(caller(connection), {}, {kInsert, "seat", std::to_string(connection)});
+  }
   sequencer.start_added();
+  for (const char* name : {"1", "2"}) {
+    time += 2ms;
+    answer(name);
+  }
+  EXPECT_EQ(running.size(), 98);
   EXPECT_EQ(refused, 0);
 }
 
@@ -303,35 +294,30 @@ TEST_F(SequencerTest, AReplyDoesNotMakeAWriteThatTakesItsPlaceLookNew) {
   EXPECT_THAT(names(), ElementsAre("1", "2"));
 }
 
-TEST_F(SequencerTest, ButPipelinedDelsThatTakeTheirPlacesTogetherRunTogether) {
+TEST_F(SequencerTest, ButOnABusyKeyPipelinedDelsThatTakeTheirPlacesTogetherRunTogether) {
+  make_busy(60ms);
   for (const uint64_t connection : {1, 2}) caller(connection).presence.note_input(time, 100, false);
   time += 300ms;
   for (const uint64_t connection : {1, 2}) {
     caller(connection).presence.note_reply(time);
     sequencer.take_place(caller(connection), {}, "seat");
   }
-  send(3, {kPut, "seat", "sale"});
   send(2, {kErase, "seat", "second"});
-  wait_out_holds();
-  ASSERT_THAT(names(), ElementsAre("second"));
-  end("second");
   send(1, {kErase, "seat", "first"});
   wait_out_holds();
-  ASSERT_THAT(names(), ElementsAre("first"));
-  end("first");
-  EXPECT_THAT(names(), ElementsAre("sale"));
+  end("last");
+  EXPECT_THAT(names(), ElementsAre("first", "second"));
 }
 
-TEST_F(SequencerTest, AndOneThatHadToWaitAfterAReply) {
-  caller(1).presence.note_input(time, 100, false);
-  time += 1ms;
-  caller(1).presence.note_reply(time);
+TEST_F(SequencerTest, ACallThatWaitsForPlacesHasThemAllStart) {
+  size_t awaited = 0;
+  for (const uint64_t connection : {1, 2}) {
+    caller(connection).note_place_awaited = [&] { awaited++; };
+    sequencer.take_place(caller(connection), {}, "seat");
+  }
   time += 100ms;
-  read_elsewhere("seat");
-  time += 50ms;
-  since_input = 151ms;
-  send(1, {kErase, "seat", "given up"});
-  EXPECT_EQ(refused, 1);
+  send(3, {kGet, "seat", "read"});
+  EXPECT_EQ(awaited, 2);
 }
 
 TEST_F(SequencerTest, CallsThatAreReadLateInOneTurnAreJudgedInTheOrderInWhichTheyCame) {
@@ -485,9 +471,11 @@ TEST_F(SequencerTest, CallsWaitForTheWriteOfAClientThatHasLeftWhichIsSoonGivenUp
   time += 500ms;
   EXPECT_TRUE(running.at("a").call.write.should_give_up());
   end("a");
-  EXPECT_THAT(names(), ElementsAre("b", "c"));
+  EXPECT_THAT(names(), ElementsAre("b"));
   time += 5s;
   EXPECT_FALSE(running.at("b").call.write.should_give_up());
+  end("b");
+  EXPECT_THAT(names(), ElementsAre("c"));
 }
 
 TEST_F(SequencerTest, AClientThatHasHungUpWritesOnlyKeysThatNobodyElseHasUsedSince) {

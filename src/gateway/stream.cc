@@ -19,6 +19,8 @@ namespace {
 
 // More than a handshake or a record of replies, which is all that waits in a session.
 constexpr size_t kMostUnsentBytes = 4 * net::TlsSession::kRecordBytes;
+// The kernel counts a connection's age in ticks of at most this.
+constexpr Duration kKernelTick = 10ms;
 constexpr char kStartOfRecord = SSL3_RT_APPLICATION_DATA;
 
 tcp_info info_of(int socket) {
@@ -70,8 +72,9 @@ Arrival arrival_of(const net::Descriptor& socket) {
 
 Instant Arrival::connected_at(Instant now, Instant none_waited_at) const {
   // The kernel's ticks would date a near script's connection before the end of its last one. But
-  // the listener hears nothing during a handshake, which lasts as long as its last packet is lost.
-  const bool is_prompt = age < kTimeForDeparted && round_trip < 2 * kKernelTick;
+  // the listener hears nothing during a handshake, which lasts as long as its last packet is lost,
+  // and a client may give up in a long one.
+  const bool is_prompt = age < kTimeForDeparted && round_trip < kLateAfter;
   return is_prompt ? std::max(now - age, none_waited_at) : now - age;
 }
 
@@ -119,7 +122,6 @@ std::string_view Stream::receive(std::span<char> buffer) {
   // A short read has emptied the socket, which saves asking again to be told so.
   may_read_ = bytes > 0 && (hung_up_ || static_cast<size_t>(bytes) == buffer.size());
   if (bytes > 0) input_came_after_ = unread_came_after_;
-  if (bytes > 0 && static_cast<size_t>(bytes) < buffer.size()) segments_.note_read();
   if (!may_read_) unread_came_after_ = kNever;
   return {buffer.data(), static_cast<size_t>(std::max<ssize_t>(bytes, 0))};
 }

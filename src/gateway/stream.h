@@ -15,7 +15,6 @@
 #include <variant>
 
 #include "gateway/presence.h"
-#include "gateway/segment_count.h"
 #include "gateway/settings.h"
 #include "net/credentials.h"
 #include "net/handshake_worker.h"
@@ -82,8 +81,6 @@ class Stream {
   bool may_read() const { return step_ ? step_->is_done() : may_read_; }
   // Nothing of the last read reached the kernel before this.
   Instant input_came_after() const { return input_came_after_; }
-  // It asks the kernel, which can tell only if the last read was a single segment.
-  std::optional<Duration> age_of_input() { return segments_.age_of_last_read(socket_.get()); }
   bool has_hung_up() const { return hung_up_; }
   bool has_input_ended() const { return input_ended_; }
   bool has_output_ended() const { return output_ended_; }
@@ -112,7 +109,6 @@ class Stream {
   size_t encrypted_bytes_ = 0;
   Instant input_came_after_ = kNever;
   Instant unread_came_after_ = kNever;
-  SegmentCount segments_;
   bool has_sent_ = false;
   bool has_probed_ = false;
   bool is_one_byte_ahead_ = false;

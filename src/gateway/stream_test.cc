@@ -120,6 +120,7 @@ TEST(Arrival, AConnectionIsDatedFromBeforeAHandshakeWhoseEndWasLost) {
   const Instant now(10s);
   EXPECT_EQ((Arrival{.age = 210ms, .round_trip = 200ms}.connected_at(now, now - 1ms)), now - 210ms);
   EXPECT_EQ((Arrival{.age = 11ms, .round_trip = 1ms}.connected_at(now, now - 3ms)), now - 3ms);
+  EXPECT_EQ((Arrival{.age = 80ms, .round_trip = 70ms}.connected_at(now, now - 3ms)), now - 3ms);
 }
 
 }  // namespace
