@@ -67,3 +67,4 @@ A few clients of a far key get two thirds of 0.8.0's rate, since each waits for 
 - On a key with a long queue, a write that is given up unseen within the window has no order with its sale (D25). 0.8.0 kept that order after a delay, at one write a round.
 - A write that is read only after its sale has been judged runs after it, as in 0.8.0 (D28). That takes a TLS handshake that was under way in the pause, or more input than twenty turns can read.
 - A pipeline whose command waits for a second behind a very long `DEL` counts as stalled, and its writes to keys that others have used are refused.
+- Over a round trip of 100 ms, pauses of 0.3 s still leave some pipelines a second without a reply, and so get them refused.
