@@ -24,6 +24,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [backups-of-one-instant](backups-of-one-instant.md) | A backup is sorted patches; the folder, and the standby |
 | [restore-jobs](restore-jobs.md) | Every restore is a recorded, fenced job |
 | [gateway](gateway.md) | The Redis protocol: order in a pipeline, "unknown", and cursors |
+| [rounds-on-a-hot-key](rounds-on-a-hot-key.md) | Which of a gateway's writes to one key keep their order, so that it has no queue |
 | [scan-cursors](scan-cursors.md) | Why a cursor is a random number that one gateway remembers |
 | [expiry](expiry.md) | Holds that end: who erases them, by which clock, and how fast |
 | [sweeping](sweeping.md) | Clearing a backlog of ended holds in spare time |
@@ -106,6 +107,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [relays-by-price](relays-by-price.md) | Whether to go through a relay, and which |
 | [openings](openings.md) | Where the time of an opening goes, and what shortens it |
 | [openings-before-relays](openings-before-relays.md) | The first trace of an opening, in the simulator |
+| [three-blind-spots](three-blind-spots.md) | Demand that was cut off, loads that were priced as writes, and routes that were learnt at every timeout |
 | [pacing](pacing.md) | How long to let work gather |
 | [one-plan](one-plan.md) | One objective for cuts, joins and moves, and paying for a move before it is made |
 | [hot-ranges](hot-ranges.md) | Cutting by load, and spreading a bulk load |
