@@ -29,7 +29,7 @@ A server whose peers are 20 ms away or more now says so to its clients, and they
 
 **Holds.** A write that has a time to live, or whose key may be a hold, waits for the same round as a read. The answer carries a member's clock, read after the call began.
 If that clock is up to 20 ms ahead of the home's, it is believed. If it is further ahead, either it is wrong or the home has been paused, and the call waits for the third member to decide
-([`member_clocks.h`](../src/home/member_clocks.h)). A read of a group that has no holds never waits for that. With the third member down, a hold is dated by the later of the two clocks, and ends by the earlier, as before.
+([`member_clocks.h`](../src/home/time/member_clocks.h)). A read of a group that has no holds never waits for that. With the third member down, a hold is dated by the later of the two clocks, and ends by the earlier, as before.
 
 The other users of the lease were read through:
 

@@ -20,7 +20,7 @@ The first fix dated a hold by the later of the two times, or refused it if they 
 The two tests of a brief jump that it had replaced are back as they were.
 
 A review found that this left no guard below level 3, in a cluster whose upgrade is not finished. There, packets now tell of a jump that is being ignored, and the home refuses a hold
-unless a majority of the clocks are known to stay where they are ([`member_clocks.cc`](../src/home/member_clocks.cc)). A member that is silent, or runs an older program, may have made the same jump as any other.
+unless a majority of the clocks are known to stay where they are ([`member_clocks.cc`](../src/home/time/member_clocks.cc)). A member that is silent, or runs an older program, may have made the same jump as any other.
 Such a hold first waits for every member to speak. No date is right both for a brief jump and for a correction, so a refusal is the only answer that is never wrong.
 
 ## Cost

@@ -14,7 +14,7 @@ Here no clock had jumped. The group had logged the right clock's lead of 300 s, 
 
 ## Fix
 
-That no longer applies to a clock that was no further beyond the logged time when its lead was measured, and has not gone back since ([`member_clocks.cc`](../src/home/member_clocks.cc)).
+That no longer applies to a clock that was no further beyond the logged time when its lead was measured, and has not gone back since ([`member_clocks.cc`](../src/home/time/member_clocks.cc)).
 
 ## Cost
 

@@ -10,7 +10,7 @@ In one run a server had just restarted, while another was paused and a third cut
 ## Cause
 
 A server that has just rebooted can acknowledge writes while its clock does not yet count. It waits to hear a silent member if one of its groups has no leader without that member.
-The home then has two clocks, its own and the silent member's, and dates a hold by the later ([`member_clocks.cc`](../src/home/member_clocks.cc)).
+The home then has two clocks, its own and the silent member's, and dates a hold by the later ([`member_clocks.cc`](../src/home/time/member_clocks.cc)).
 It reckons the silent one by its own monotonic clock, which may be slow, so it adds a ninth of the silence, and then 20 ms for a packet's delay. In the simulator, holds were dated up to 73 ms ahead. By the code it can be about 130 ms.
 
 A read waits for a hold's erasure only from 100 ms after that date. So if the erasure is slow too, as under load, the two delays add up.

@@ -4,7 +4,7 @@
 *proves* it to be ahead of another member's, which no delay and no pause can do falsely. Erasing still goes by a time that a
 majority's clocks have reached, so one fast clock ends nothing. Between the two times, operations on the hold wait.
 The simulator now holds every answer against its hold's expiry time.
-The code is [`home/member_clocks.h`](../src/home/member_clocks.h).
+The code is [`home/member_clocks.h`](../src/home/time/member_clocks.h).
 
 ## The problem
 

@@ -21,7 +21,7 @@ fault to be found in the same way.
 | Known obstacles only | Misses what nobody foresaw |
 | Refusals only | Says nothing until somebody has been hurt, cannot name the cause, and forgets at each change of leader |
 
-So both of the last two, in [one class](../src/home/outage_tracker.h), with the known causes [in a table of their own](../src/home/diagnosis.cc).
+So both of the last two, in [one class](../src/home/upkeep/outage_tracker.h), with the known causes [in a table of their own](../src/home/upkeep/diagnosis.cc).
 
 ## Details that mattered
 

@@ -20,7 +20,7 @@ If every group that has no leader has a majority, both commands survey again, fo
 It does not wait if a group lacks a majority, or if a server reports an outage. The status page and the metrics still show the state of the moment.
 
 Asking again exposed a fault that a tester had also seen. A server examines its groups ten times a second, and reported what it had last found. So with full disks, a new leader could say healthy for one look.
-With one full disk, it could report an outage that had passed, and name no server. Full disks are now judged when the question comes ([`outage_tracker.cc`](../src/home/outage_tracker.cc)).
+With one full disk, it could report an outage that had passed, and name no server. Full disks are now judged when the question comes ([`outage_tracker.cc`](../src/home/upkeep/outage_tracker.cc)).
 
 ## Cost
 

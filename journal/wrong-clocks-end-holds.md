@@ -16,7 +16,7 @@ A time to live is a length of time, but a row stores the wall-clock time at whic
 ## Fix
 
 - A server's packets tell which times its clock has skipped (`guarded_clock.h`). Its peers measure what it skips across a restart.
-- The home works out the majority's time with and without those ([`member_clocks.h`](../src/home/member_clocks.h)). If the two differ, it stamps nothing until it has logged the leap. A new home finds the same leap, so none is lost or logged twice.
+- The home works out the majority's time with and without those ([`member_clocks.h`](../src/home/time/member_clocks.h)). If the two differ, it stamps nothing until it has logged the leap. A new home finds the same leap, so none is lost or logged twice.
 - The group also logs the *lead* of any member whose clock is ahead of its time, and that counts as skipped. The simulator found the need for it: the time passed through all that one clock had skipped, and then a second such clock returned from a partition, or joined the group.
 - After a leap the group rewrites its holds, at most 32 leaves in an entry ([`hold_shift.h`](../src/group/hold_shift.h)). How far it has got is part of its saved state, so snapshots, restarts and rescues carry on from there.
   Mirrors get each row as an ordinary change, and a read of a hold that seems overdue waits until it has been moved.

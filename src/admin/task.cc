@@ -10,7 +10,7 @@
 namespace roamtree::admin {
 namespace {
 
-// A group that has no leader for longer than this has an outage (home/outage_tracker.h).
+// A group that has no leader for longer than this has an outage (home/upkeep/outage_tracker.h).
 constexpr Duration kLongestElection = 2s;
 // An objection that the planner expects to pass counts as a refusal after this long.
 constexpr Duration kLongestObjection = 6s;

@@ -122,7 +122,7 @@ inline constexpr FeatureLevel kTravel{4};
 // What the library adds to a claim has room beyond the limits that its caller must keep to.
 inline constexpr FeatureLevel kRoomForClaims{7};
 
-// Leaves that erasures have thinned are packed into fewer (home/repacker.h).
+// Leaves that erasures have thinned are packed into fewer (home/upkeep/repacker.h).
 inline constexpr FeatureLevel kRepacking{7};
 
 // Whoever ships a read may ask a follower to confirm its home (walk/witnesses.h).

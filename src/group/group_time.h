@@ -5,19 +5,19 @@
 // the group's time is the latest stamp that has been applied. It is written as Unix time, but it
 // advances only by what most members have measured. So no step of any wall clock ends a hold early.
 //
-// 1. Votes (home/votes.h). Each server has a *steady clock*, which never jumps, and which has a new
+// 1. Votes (home/time/votes.h). Each server has a *steady clock*, which never jumps, and has a new
 //    ID after each reboot (control/steady_clock.h). Every packet between servers carries it. The
 //    group logs an *anchor* for each member: that ID and an offset. The member's *vote* is its
 //    steady clock plus the offset. It has none while the IDs differ.
 //
-// 2. Stamps and dates (home/member_clocks.h). The home stamps the time that most members have
+// 2. Stamps and dates (home/time/member_clocks.h). The home stamps the time that most members have
 //    themselves told it. It dates a hold by the latest vote of a majority that has spoken since the
 //    call began. Any two majorities share a member, and most clocks do not run fast. So from a
 //    hold's date to any later stamp is no more than has really passed, whichever clocks were paused
 //    and whoever is the home. If one of those votes has strayed ahead, the hold waits for step 3,
 //    or it would be late.
 //
-// 3. Anchoring (home/timekeeper.h). The home anchors a member that is new, has rebooted or has
+// 3. Anchoring (home/time/timekeeper.h). The home anchors a member that is new, has rebooted or has
 //    strayed, at no later a time than most votes have reached. So that never advances the time. Of
 //    two votes that differ, the later moves, unless it is vouched for as in step 4. If five voters
 //    have become three, their majorities need share no member, so all three count until they have

@@ -9,8 +9,8 @@
 #include "home/eras.h"
 #include "home/move/retiring.h"
 #include "home/older_homes.h"
-#include "home/stream_memory.h"
-#include "home/stream_reading.h"
+#include "home/stream/stream_memory.h"
+#include "home/stream/stream_reading.h"
 
 namespace roamtree::home {
 namespace {

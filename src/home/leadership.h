@@ -7,7 +7,7 @@
 #include <optional>
 
 #include "group/group.h"
-#include "home/member_clocks.h"
+#include "home/time/member_clocks.h"
 #include "replica/replica.h"
 
 namespace roamtree::home {

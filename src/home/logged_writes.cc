@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "group/fingerprint.h"
-#include "home/member_clocks.h"
+#include "home/time/member_clocks.h"
 #include "tree/rows.h"
 #include "walk/continuation.h"
 #include "walk/steps.h"

@@ -18,9 +18,9 @@
 
 #include "base/decaying_rate.h"
 #include "home/change_feeds.h"
-#include "home/expirer.h"
 #include "home/leadership.h"
 #include "home/responder.h"
+#include "home/time/expirer.h"
 
 namespace roamtree::home {
 

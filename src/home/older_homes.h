@@ -4,7 +4,7 @@
 
 #include <span>
 
-#include "home/votes.h"
+#include "home/time/votes.h"
 #include "net/transport.h"
 #include "replica/host.h"
 

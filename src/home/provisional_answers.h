@@ -12,9 +12,10 @@
 //  - Otherwise it stays here until the home's own round has ended (raft/read_index.h). If the term
 //    ends first, or the majority falls silent, each reply becomes a refusal.
 //
-// A home that was paused with its clocks may show a hold that has ended (home/member_clocks.h). So
-// a provisional reply rests only on holds that last beyond the latest time that the home knows of,
-// and is good only if the confirming clocks are less than a read's grace beyond that time.
+// A home that was paused with its clocks may show a hold that has ended
+// (home/time/member_clocks.h). So a provisional reply rests only on holds that last beyond the
+// latest time that the home knows of, and is good only if the confirming clocks are less than a
+// read's grace beyond that time.
 #pragma once
 
 #include <deque>
@@ -23,8 +24,8 @@
 #include <vector>
 
 #include "home/counters.h"
-#include "home/expirer.h"
 #include "home/leadership.h"
+#include "home/time/expirer.h"
 
 namespace roamtree::home {
 

@@ -6,11 +6,11 @@
 // be erased, or for an intent to be resolved.
 #pragma once
 
-#include "home/expirer.h"
 #include "home/leadership.h"
 #include "home/mirror_service.h"
 #include "home/provisional_answers.h"
 #include "home/responder.h"
+#include "home/time/expirer.h"
 #include "tree/locate.h"
 #include "walk/walker.h"
 

@@ -6,7 +6,7 @@
 
 #include "home/counters.h"
 #include "home/leadership.h"
-#include "home/outage_tracker.h"
+#include "home/upkeep/outage_tracker.h"
 #include "walk/walker.h"
 
 namespace roamtree::home {

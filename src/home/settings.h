@@ -15,8 +15,8 @@ namespace roamtree::home {
 struct ExpirySettings {
   // Rows that expire within this of each other are erased by one entry.
   Duration interval = 10ms;
-  // A backlog is cleared as fast as the members have time to spare (home/expirer.h). This is the
-  // least that a leaf is taken to cost them, which matters until they have measured it.
+  // A backlog is cleared as fast as the members have time to spare (home/time/expirer.h). This is
+  // the least that a leaf is taken to cost them, which matters until they have measured it.
   Duration time_per_leaf = 5us;
   size_t leaves_per_entry = 32;
   // No read sees a row that is further overdue. Far above the interval and a commit, so that reads

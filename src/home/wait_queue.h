@@ -10,9 +10,9 @@
 #include <memory>
 #include <vector>
 
-#include "home/outage_tracker.h"
 #include "home/responder.h"
 #include "home/settings.h"
+#include "home/upkeep/outage_tracker.h"
 #include "net/admission.h"
 
 namespace roamtree::home {

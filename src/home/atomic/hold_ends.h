@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "home/atomic/half_ended.h"
-#include "home/expirer.h"
 #include "home/logged_writes.h"
+#include "home/time/expirer.h"
 
 namespace roamtree::home {
 

@@ -102,6 +102,8 @@ class Mover {
   bool is_leaving(Position at) const;
   // Whether the position is in a move that its operations must wait for.
   bool is_held(Position at) const;
+  // Whether that is so for any key.
+  bool holds_operations() const;
   // Whether an urgent move is under way, and has not yet taken unduly long.
   bool is_shedding_load(Instant now) const;
   // Whether some move has stopped holding up its operations since the last call.

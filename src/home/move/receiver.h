@@ -33,7 +33,7 @@ class Receiver {
     ReturnPath path;
     uint64_t number = 0;
   };
-  // An offer of holds waits until a majority has told the time (home/member_clocks.h).
+  // An offer of holds waits until a majority has told the time (home/time/member_clocks.h).
   struct Offer {
     ReturnPath path;
     pb::Slice slice;

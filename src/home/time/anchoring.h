@@ -3,7 +3,7 @@
 // All times here are relative to the home's steady clock, and so do not change as time passes.
 #pragma once
 
-#include "home/votes.h"
+#include "home/time/votes.h"
 
 namespace roamtree::home {
 

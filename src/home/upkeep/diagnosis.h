@@ -1,5 +1,6 @@
 // The known reasons why a group refuses operations: how to see each in a replica's state, and what
-// to tell the operator. home/outage_tracker.h times them, and catches what is not known here.
+// to tell the operator. home/upkeep/outage_tracker.h times them, and catches what is not known
+// here.
 //
 // To add a cause, give it a value in pb::Outage::Cause, a test in `diagnose`, and words in
 // `advise`.

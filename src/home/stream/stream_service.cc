@@ -1,4 +1,4 @@
-#include "home/stream_service.h"
+#include "home/stream/stream_service.h"
 
 #include <algorithm>
 
@@ -6,7 +6,7 @@
 #include "base/probes.h"
 #include "base/serialize.h"
 #include "home/atomic/pin_gate.h"
-#include "home/stream_reading.h"
+#include "home/stream/stream_reading.h"
 #include "tree/rows.h"
 
 namespace roamtree::home {

@@ -1,4 +1,4 @@
-#include "home/votes.h"
+#include "home/time/votes.h"
 
 #include <algorithm>
 #include <functional>

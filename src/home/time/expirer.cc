@@ -1,4 +1,4 @@
-#include "home/expirer.h"
+#include "home/time/expirer.h"
 
 #include <algorithm>
 #include <cmath>

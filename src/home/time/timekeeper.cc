@@ -1,4 +1,4 @@
-#include "home/timekeeper.h"
+#include "home/time/timekeeper.h"
 
 #include <spdlog/spdlog.h>
 
@@ -8,9 +8,9 @@
 
 #include "base/probes.h"
 #include "base/serialize.h"
-#include "home/anchoring.h"
 #include "home/group_state_machine.h"
 #include "home/older_homes.h"
+#include "home/time/anchoring.h"
 
 namespace roamtree::home {
 namespace {

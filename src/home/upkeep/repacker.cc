@@ -1,4 +1,4 @@
-#include "home/repacker.h"
+#include "home/upkeep/repacker.h"
 
 #include <algorithm>
 

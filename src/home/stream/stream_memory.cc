@@ -1,4 +1,4 @@
-#include "home/stream_memory.h"
+#include "home/stream/stream_memory.h"
 
 #include <algorithm>
 

@@ -3,10 +3,10 @@
 // An outage is a range of keys whose reads or writes have been refused for longer than a threshold.
 // There are two kinds of evidence for one:
 //
-//   State. Ten times a second each replica is examined for known obstacles (home/diagnosis.h).
-//   These are found with no traffic at all. Followers time them too, so a new leader reports the
-//   whole duration. A range's clock keeps running if one obstacle gives way to another.
-//   Full disks are also looked for at each report.
+//   State. Ten times a second each replica is examined for known obstacles
+//   (home/upkeep/diagnosis.h). These are found with no traffic at all. Followers time them too, so
+//   a new leader reports the whole duration. A range's clock keeps running if one obstacle gives
+//   way to another. Full disks are also looked for at each report.
 //
 //   Refusals. When a home refuses an operation and no obstacle accounts for that, the branch around
 //   the key is watched. Each operation that succeeds in it narrows it towards that key, and one on
@@ -23,8 +23,8 @@
 #include <map>
 #include <vector>
 
-#include "home/diagnosis.h"
 #include "home/settings.h"
+#include "home/upkeep/diagnosis.h"
 #include "replica/host.h"
 
 namespace roamtree::home {

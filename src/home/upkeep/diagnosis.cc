@@ -1,4 +1,4 @@
-#include "home/diagnosis.h"
+#include "home/upkeep/diagnosis.h"
 
 #include <fmt/format.h>
 

@@ -1,4 +1,4 @@
-#include "home/member_clocks.h"
+#include "home/time/member_clocks.h"
 
 #include <algorithm>
 

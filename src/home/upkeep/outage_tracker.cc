@@ -1,4 +1,4 @@
-#include "home/outage_tracker.h"
+#include "home/upkeep/outage_tracker.h"
 
 #include <algorithm>
 

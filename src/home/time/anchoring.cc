@@ -1,4 +1,4 @@
-#include "home/anchoring.h"
+#include "home/time/anchoring.h"
 
 #include <algorithm>
 #include <utility>

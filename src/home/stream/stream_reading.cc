@@ -1,4 +1,4 @@
-#include "home/stream_reading.h"
+#include "home/stream/stream_reading.h"
 
 #include <algorithm>
 

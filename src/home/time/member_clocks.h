@@ -1,5 +1,5 @@
-// What time it is in a group, as far as its home can tell from the members' votes (home/votes.h).
-// group/group_time.h tells the whole story.
+// What time it is in a group, as far as its home can tell from the members' votes
+// (home/time/votes.h). group/group_time.h tells the whole story.
 //
 // A vote is as old as the packet that brought it, and the home cannot tell how old that is. So
 // there are three answers.
@@ -23,7 +23,7 @@
 
 #include "base/clock.h"
 #include "group/group.h"
-#include "home/votes.h"
+#include "home/time/votes.h"
 #include "net/transport.h"
 #include "replica/replica.h"
 

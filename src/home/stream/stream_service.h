@@ -5,10 +5,10 @@
 // majority must confirm only a beginning, and that a cursor cannot be read from.
 #pragma once
 
-#include "home/expirer.h"
 #include "home/leadership.h"
 #include "home/move/mover.h"
 #include "home/responder.h"
+#include "home/time/expirer.h"
 
 namespace roamtree::pb {
 class ChangeBatch;

@@ -1,4 +1,4 @@
-#include "home/maintenance.h"
+#include "home/upkeep/maintenance.h"
 
 #include "home/move/retiring.h"
 

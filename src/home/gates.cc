@@ -1,0 +1,168 @@
+#include "home/gates.h"
+
+#include <algorithm>
+#include <span>
+
+#include "base/probes.h"
+#include "walk/operation.h"
+
+namespace roamtree::home {
+
+bool is_for_whole_group(const pb::Continuation& continuation) {
+  return continuation.has_check() ||
+         (continuation.has_read_changes() && StreamService::has_cursor(continuation));
+}
+
+flow::Work work_of(const pb::Continuation& continuation) {
+  if (walk::changes_state(continuation)) return flow::Work::kWrite;
+  if (continuation.has_check()) return flow::Work::kCheck;
+  return continuation.has_fetch() ? flow::Work::kLeaf : flow::Work::kRead;
+}
+
+Gates::Gates(const Parts& parts, const WaitSettings& settings,
+             const std::shared_ptr<WaitBudget>& budget, OutageTracker& outages, Run run)
+    : parts_(parts), run_(std::move(run)) {
+  while (queues_.size() < kGates.size()) {
+    queues_.emplace_back(settings, budget, parts.clock, parts.responder, outages,
+                         &parts.leadership.replica());
+  }
+}
+
+bool Gates::is_open(Gate gate) const {
+  switch (gate) {
+    case Gate::kHoldEnds:
+      return parts_.hold_ends.reads_wait_from() == kNever ||
+             parts_.clock.now() < parts_.hold_ends.reads_wait_from();
+    case Gate::kMajority:
+      // What the top branch says is only a hint.
+      return parts_.leadership.group().id() == kTopGroup || planted(Bug::kTrustLease) ||
+             planted(Bug::kIgnoreLeaseEnd);
+    case Gate::kMark:
+      return !parts_.mark_gate.is_closed() || planted(Bug::kLogMarkLate);
+    case Gate::kMove:
+      return !parts_.mover.holds_operations();
+    case Gate::kRun:
+      break;
+  }
+  return false;
+}
+
+bool Gates::holds(Gate gate, const pb::Continuation& call) const {
+  if (is_open(gate)) return false;
+  switch (gate) {
+    case Gate::kHoldEnds:
+      return !walk::changes_state(call);
+    case Gate::kMajority:
+      return needs_majority(call);
+    case Gate::kMark:
+      return call.has_write();
+    case Gate::kMove:
+      return !is_for_whole_group(call) && parts_.mover.is_held(walk::position_of(call));
+    case Gate::kRun:
+      break;
+  }
+  return true;
+}
+
+// All that a write is told without being logged is only a hint: its caller tries again.
+bool Gates::needs_majority(const pb::Continuation& call) const {
+  if (planted(Bug::kVouchWithoutLease) && call.has_check()) return false;
+  if (call.has_read_changes()) return parts_.stream_service.needs_confirmation(call);
+  return !walk::changes_state(call) || parts_.writer.depends_on_time(call) ||
+         parts_.atomic_writes.is_near_an_end();
+}
+
+bool Gates::stop(Gate gate, pb::Continuation& call) {
+  if (!holds(gate, call)) return false;
+  switch (gate) {
+    case Gate::kHoldEnds:
+      queue(gate).add(call, parts_.clock.now());
+      return true;
+    case Gate::kMajority:
+      queue(gate).add(call, parts_.leadership.take_read_ticket());
+      return true;
+    case Gate::kMark:
+      queue(gate).add(call, parts_.mark_gate.take_ticket());
+      return true;
+    case Gate::kMove:
+      move_due_ = std::min(move_due_, queue(gate).add(call));
+      return true;
+    case Gate::kRun:
+      break;
+  }
+  if (run_(call)) return false;
+  queue(gate).add(call);
+  return true;
+}
+
+void Gates::pass(Gate first, pb::Continuation& call) {
+  for (const Gate gate : std::span(kGates).subspan(static_cast<size_t>(first))) {
+    if (stop(gate, call)) return;
+  }
+}
+
+Instant Gates::turn(Instant now) {
+  parts_.hold_ends.begin_turn();
+  Instant wake = kNever;
+  for (const Gate gate : kGates) wake = std::min(wake, release(gate, now));
+  return wake;
+}
+
+Instant Gates::release(Gate gate, Instant now) {
+  WaitQueue& waiting = queue(gate);
+  switch (gate) {
+    case Gate::kHoldEnds:
+      return waiting.run_confirmed(parts_.hold_ends.reads_wait_from() - 1ns,
+                                   [this](pb::Continuation& read) { pass(Gate::kMajority, read); });
+    case Gate::kMajority:
+      if (waiting.size() == 0) return kNever;
+      parts_.leadership.reread_clocks();
+      return waiting.run_confirmed(
+          parts_.leadership.confirmed_reads(), [this](pb::Continuation& call) {
+            const flow::Timing timing(parts_.meter, work_of(call),
+                                      std::max(call.check().items_size(), 1));
+            pass(Gate::kMark, call);
+          });
+    case Gate::kMark:
+      return waiting.run_confirmed(parts_.mark_gate.cleared(), [this](pb::Continuation& write) {
+        const flow::Timing timing(parts_.meter, flow::Work::kWrite, 0);
+        pass(Gate::kMove, write);
+      });
+    case Gate::kMove:
+      return release_moved(now);
+    case Gate::kRun:
+      break;
+  }
+  return run_again();
+}
+
+Instant Gates::release_moved(Instant now) {
+  Mover& mover = parts_.mover;
+  if (!mover.take_unblocked() && now < move_due_) return move_due_;
+  const auto run_if_free = [this](pb::Continuation& call) {
+    if (holds(Gate::kMove, call)) return false;
+    pass(Gate::kRun, call);
+    return true;
+  };
+  // A caller that hears "unavailable" looks for another leader, and takes its other calls along.
+  const auto rejection =
+      mover.is_shedding_load(now) ? pb::Reply::OVERLOADED : pb::Reply::UNAVAILABLE;
+  return move_due_ = queue(Gate::kMove).retry(run_if_free, rejection);
+}
+
+Instant Gates::run_again() {
+  const uint64_t rejected = parts_.responder.rejections();
+  const Instant wake = queue(Gate::kRun).retry(run_);
+  if (parts_.responder.rejections() != rejected) parts_.leadership.nodes().note_abandoned_wait();
+  return wake;
+}
+
+std::vector<pb::Continuation> Gates::take_all() {
+  std::vector<pb::Continuation> waiting;
+  for (auto gate = kGates.rbegin(); gate != kGates.rend(); ++gate) {
+    std::ranges::move(queue(*gate).take_all(), std::back_inserter(waiting));
+  }
+  return waiting;
+}
+
+}  // namespace roamtree::home

@@ -1,0 +1,97 @@
+// All that may keep a call from running at its home, in the order in which the call meets it.
+//
+// A gate is *open* while it stops no call, so one question serves a whole batch. Only a gate that
+// is closed is asked whether it *holds* a given call. Such a call waits in that gate's queue, and
+// then goes on to the next gate. It never meets an earlier one again.
+//
+// The order is a rule of safety:
+//
+//  - A read waits for the writes ahead of it before a majority confirms the home, so that the
+//    confirmation, and the time that comes with it, are no older than those writes.
+//  - A write learns on which side of a mark it belongs only after it has waited for the time.
+//  - Moves, pins and the tree come last, since they must be as they are at the instant of the run.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <vector>
+
+#include "home/atomic/atomic_writes.h"
+#include "home/marks/mark_gate.h"
+#include "home/move/mover.h"
+#include "home/stream/stream_service.h"
+#include "home/wait_queue.h"
+
+namespace roamtree::home {
+
+enum class Gate : uint8_t {
+  // Reads wait for a logged write whose hold may have ended (atomic/hold_ends.h).
+  kHoldEnds,
+  // Calls wait until a majority has confirmed the home, and has told the time (raft/read_index.h).
+  kMajority,
+  // Writes wait until they are known to come before or after a mark (marks/mark_gate.h).
+  kMark,
+  // Calls wait while their key is being given to another group (move/mover.h).
+  kMove,
+  // Calls wait for whatever running them meets: a home that cannot serve yet, a pin, a node that is
+  // not in memory, an overdue row, or a full log.
+  kRun,
+};
+inline constexpr std::array kGates = {Gate::kHoldEnds, Gate::kMajority, Gate::kMark, Gate::kMove,
+                                      Gate::kRun};
+
+// Such a read is about many ranges, and never waits for one of them.
+bool is_for_whole_group(const pb::Continuation& continuation);
+flow::Work work_of(const pb::Continuation& continuation);
+
+class Gates {
+ public:
+  // What the gates ask. Some of these are constructed later, and none is used before then.
+  struct Parts {
+    const Clock& clock;
+    flow::Meter& meter;
+    Responder& responder;
+    Leadership& leadership;
+    HoldEnds& hold_ends;
+    const StreamService& stream_service;
+    const Writer& writer;
+    const AtomicWrites& atomic_writes;
+    MarkGate& mark_gate;
+    Mover& mover;
+  };
+  // Runs a call that has passed all other gates. Returns false if it must wait.
+  using Run = std::function<bool(pb::Continuation&)>;
+
+  Gates(const Parts& parts, const WaitSettings& settings, const std::shared_ptr<WaitBudget>& budget,
+        OutageTracker& outages, Run run);
+
+  bool is_open(Gate gate) const;
+  bool holds(Gate gate, const pb::Continuation& call) const;
+  // Moves the call into the gate's queue, and returns true, if the gate holds it.
+  bool stop(Gate gate, pb::Continuation& call);
+  // Takes the call through `first` and the gates after it, until it has run or must wait.
+  void pass(Gate first, pb::Continuation& call);
+  WaitQueue& queue(Gate gate) { return queues_[static_cast<size_t>(gate)]; }
+
+  // Lets through the calls that need wait no longer. Returns when it should next be called.
+  Instant turn(Instant now);
+  // Removes all the calls that wait, beginning with those that had got furthest.
+  std::vector<pb::Continuation> take_all();
+
+ private:
+  bool needs_majority(const pb::Continuation& call) const;
+  Instant release(Gate gate, Instant now);
+  Instant release_moved(Instant now);
+  Instant run_again();
+
+  const Parts parts_;
+  const Run run_;
+  // One for each gate. A queue cannot be moved, so this is no vector.
+  std::deque<WaitQueue> queues_;
+  // Thousands of calls may wait for a move, so they are tried only when it has got further, or at
+  // this time, when the first of them must be rejected.
+  Instant move_due_ = kNever;
+};
+
+}  // namespace roamtree::home
