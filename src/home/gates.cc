@@ -31,8 +31,7 @@ Gates::Gates(const Parts& parts, const WaitSettings& settings,
 bool Gates::is_open(Gate gate) const {
   switch (gate) {
     case Gate::kHoldEnds:
-      return parts_.hold_ends.reads_wait_from() == kNever ||
-             parts_.clock.now() < parts_.hold_ends.reads_wait_from();
+      return parts_.hold_ends.reads_wait_from() == kNever;
     case Gate::kMajority:
       // What the top branch says is only a hint.
       return parts_.leadership.group().id() == kTopGroup || planted(Bug::kTrustLease) ||
@@ -47,44 +46,40 @@ bool Gates::is_open(Gate gate) const {
   return false;
 }
 
-bool Gates::holds(Gate gate, const pb::Continuation& call) const {
-  if (is_open(gate)) return false;
-  switch (gate) {
-    case Gate::kHoldEnds:
-      return !walk::changes_state(call);
-    case Gate::kMajority:
-      return needs_majority(call);
-    case Gate::kMark:
-      return call.has_write();
-    case Gate::kMove:
-      return !is_for_whole_group(call) && parts_.mover.is_held(walk::position_of(call));
-    case Gate::kRun:
-      break;
-  }
-  return true;
+bool Gates::is_being_moved(const pb::Continuation& call) const {
+  return !is_for_whole_group(call) && parts_.mover.is_held(walk::position_of(call));
 }
 
 // All that a write is told without being logged is only a hint: its caller tries again.
 bool Gates::needs_majority(const pb::Continuation& call) const {
-  if (planted(Bug::kVouchWithoutLease) && call.has_check()) return false;
+  if (is_open(Gate::kMajority) || (planted(Bug::kVouchWithoutLease) && call.has_check())) {
+    return false;
+  }
   if (call.has_read_changes()) return parts_.stream_service.needs_confirmation(call);
   return !walk::changes_state(call) || parts_.writer.depends_on_time(call) ||
          parts_.atomic_writes.is_near_an_end();
 }
 
 bool Gates::stop(Gate gate, pb::Continuation& call) {
-  if (!holds(gate, call)) return false;
+  if (is_open(gate)) return false;
   switch (gate) {
-    case Gate::kHoldEnds:
-      queue(gate).add(call, parts_.clock.now());
+    case Gate::kHoldEnds: {
+      if (walk::changes_state(call)) return false;
+      const Instant now = parts_.clock.now();
+      if (now < parts_.hold_ends.reads_wait_from()) return false;
+      queue(gate).add(call, now);
       return true;
+    }
     case Gate::kMajority:
+      if (!needs_majority(call)) return false;
       queue(gate).add(call, parts_.leadership.take_read_ticket());
       return true;
     case Gate::kMark:
+      if (!call.has_write()) return false;
       queue(gate).add(call, parts_.mark_gate.take_ticket());
       return true;
     case Gate::kMove:
+      if (!is_being_moved(call)) return false;
       move_due_ = std::min(move_due_, queue(gate).add(call));
       return true;
     case Gate::kRun:
@@ -140,7 +135,7 @@ Instant Gates::release_moved(Instant now) {
   Mover& mover = parts_.mover;
   if (!mover.take_unblocked() && now < move_due_) return move_due_;
   const auto run_if_free = [this](pb::Continuation& call) {
-    if (holds(Gate::kMove, call)) return false;
+    if (is_being_moved(call)) return false;
     pass(Gate::kRun, call);
     return true;
   };

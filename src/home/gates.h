@@ -67,7 +67,9 @@ class Gates {
         OutageTracker& outages, Run run);
 
   bool is_open(Gate gate) const;
-  bool holds(Gate gate, const pb::Continuation& call) const;
+  // Whether kMajority, or kMove, would hold the call.
+  bool needs_majority(const pb::Continuation& call) const;
+  bool is_being_moved(const pb::Continuation& call) const;
   // Moves the call into the gate's queue, and returns true, if the gate holds it.
   bool stop(Gate gate, pb::Continuation& call);
   // Takes the call through `first` and the gates after it, until it has run or must wait.
@@ -80,7 +82,6 @@ class Gates {
   std::vector<pb::Continuation> take_all();
 
  private:
-  bool needs_majority(const pb::Continuation& call) const;
   Instant release(Gate gate, Instant now);
   Instant release_moved(Instant now);
   Instant run_again();
