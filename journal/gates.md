@@ -23,6 +23,4 @@ packet may run, and a trial that ran reads in batches had to copy the conditions
 
 The simulator's hash covers every event's time and every packet's bytes. Seeds 1 to 200 (4,335 simulated seconds, 289 of 293 rare paths) gave
 `cd67b38de1619041` before and after. The first attempt did not: it read the clock once more while a logged hold was near its end, and in the simulator each reading takes 30 ns.
-
-One difference did not show in them. A deposed home hands its waiting calls back from the last gate to the first, so reads that waited for the ends
-of holds now follow those that waited for a majority. No order is promised among them.
+Nor did the second, which handed back a deposed home's waiting calls in another order.

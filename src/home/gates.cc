@@ -153,9 +153,11 @@ Instant Gates::run_again() {
 }
 
 std::vector<pb::Continuation> Gates::take_all() {
+  static_assert(kGates.size() == 5, "List the new gate below.");
   std::vector<pb::Continuation> waiting;
-  for (auto gate = kGates.rbegin(); gate != kGates.rend(); ++gate) {
-    std::ranges::move(queue(*gate).take_all(), std::back_inserter(waiting));
+  using enum Gate;
+  for (const Gate gate : {kRun, kMove, kMark, kHoldEnds, kMajority}) {
+    std::ranges::move(queue(gate).take_all(), std::back_inserter(waiting));
   }
   return waiting;
 }

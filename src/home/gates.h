@@ -78,7 +78,7 @@ class Gates {
 
   // Lets through the calls that need wait no longer. Returns when it should next be called.
   Instant turn(Instant now);
-  // Removes all the calls that wait, beginning with those that had got furthest.
+  // Removes all the calls that wait.
   std::vector<pb::Continuation> take_all();
 
  private:
