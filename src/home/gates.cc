@@ -114,8 +114,8 @@ Instant Gates::release(Gate gate, Instant now) {
       parts_.leadership.reread_clocks();
       return waiting.run_confirmed(
           parts_.leadership.confirmed_reads(), [this](pb::Continuation& call) {
-            const flow::Timing timing(parts_.meter, work_of(call),
-                                      std::max(call.check().items_size(), 1));
+            const int count = walk::is_load(call) ? 0 : std::max(call.check().items_size(), 1);
+            const flow::Timing timing(parts_.meter, work_of(call), count);
             pass(Gate::kMark, call);
           });
     case Gate::kMark:
