@@ -1,6 +1,6 @@
 """Starts a cluster and its clients, makes the faults, and reads everything at the end. The current folder gets the record."""
 
-import collections, glob, traceback
+import collections, contextlib, glob, traceback
 from pathlib import Path
 import clocks, faults, restores, sizes, stalls, standby
 from cluster import *
@@ -107,6 +107,17 @@ def watch_tree():
                 )
             leaves = n
         sleep(1.5)
+
+
+def evict_stores() -> None:
+    """So a leaf that a server's own cache lacks is sometimes in the kernel's, and sometimes not."""
+    while watching and A.cold:
+        for path in glob.glob("disks/s*/data/nodes/*.lmdb"):
+            # Its disk may be losing its power.
+            with contextlib.suppress(OSError), open(path) as store:
+                os.posix_fadvise(store.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                counters["stores evicted"] += 1
+        sleep(3)
 
 
 def reshape() -> None:
@@ -307,7 +318,7 @@ def sum_up():
 threading.excepthook = give_up
 try:
     set_up()
-    for job in watch_processes, watch_status, watch_snapshots, watch_tree, reshape:
+    for job in watch_processes, watch_status, watch_snapshots, watch_tree, evict_stores, reshape:
         threading.Thread(target=job, daemon=True).start()
     kinds = [kind for word in A.faults.split(",") for kind in faults.SETS.get(word, word).split()]
     shuffles = any(word in faults.SETS and word != "upgrade" for word in A.faults.split(","))

@@ -48,7 +48,8 @@ def name_in(key):
 
 def value_of(id):
     crc = zlib.crc32(id.encode())
-    filler = 60 if id == "p" else crc % 7 if crc % 100 else crc % 3001
+    preloaded = 2400 if "COLD" in os.environ else 60
+    filler = preloaded if id == "p" else crc % 7 if crc % 100 else crc % 3001
     if "LARGE" in os.environ and id != "p" and crc % 20 == 1:
         filler = 16383 - len(id) if crc // 20 % 2 else crc % 16001
     return id + "_" + chr(ord("a") + crc % 26) * filler

@@ -103,7 +103,8 @@ string name_in(std::string_view key) {
 // A few values are larger than a node, and with $LARGE some are the largest allowed.
 string value_of(const string& id) {
   const uint32_t hash = crc32(id);
-  size_t filler = id == "p" ? 60 : hash % 100 ? hash % 7 : hash % 3001;
+  static const size_t preloaded = getenv("COLD") != nullptr ? 2400 : 60;
+  size_t filler = id == "p" ? preloaded : hash % 100 ? hash % 7 : hash % 3001;
   if (kLarge && id != "p" && hash % 20 == 1)
     filler = hash / 20 % 2 ? 16383 - id.size() : hash % 16001;
   return id + "_" + string(filler, 'a' + hash % 26);
