@@ -24,6 +24,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [backups-of-one-instant](backups-of-one-instant.md) | A backup is sorted patches; the folder, and the standby |
 | [restore-jobs](restore-jobs.md) | Every restore is a recorded, fenced job |
 | [gateway](gateway.md) | The Redis protocol: order in a pipeline, "unknown", and cursors |
+| [rounds-on-a-hot-key](rounds-on-a-hot-key.md) | Which of a gateway's writes to one key keep their order, so that it has no queue |
 | [scan-cursors](scan-cursors.md) | Why a cursor is a random number that one gateway remembers |
 | [expiry](expiry.md) | Holds that end: who erases them, by which clock, and how fast |
 | [sweeping](sweeping.md) | Clearing a backlog of ended holds in spare time |
@@ -91,6 +92,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [witnesses](witnesses.md) | Confirming a read in the round trip that answers it |
 | [unlogged-losers](unlogged-losers.md) | A losing write needs no log entry |
 | [late-seconds](late-seconds.md) | What stalled loops and commits, and what a write still costs |
+| [cold-keys](cold-keys.md) | What a leaf costs that is not in the cache |
 | [id-generations](id-generations.md) | Callers' request IDs in generations, and moves of ranges that have many |
 | [cost-of-a-read](cost-of-a-read.md) | Descents in turn, and what did not pay |
 | [passing-an-operation-on](passing-an-operation-on.md) | A relay's cost, and why the wire stays Protocol Buffers |
@@ -105,6 +107,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [relays-by-price](relays-by-price.md) | Whether to go through a relay, and which |
 | [openings](openings.md) | Where the time of an opening goes, and what shortens it |
 | [openings-before-relays](openings-before-relays.md) | The first trace of an opening, in the simulator |
+| [three-blind-spots](three-blind-spots.md) | Demand that was cut off, loads that were priced as writes, and routes that were learnt at every timeout |
 | [pacing](pacing.md) | How long to let work gather |
 | [one-plan](one-plan.md) | One objective for cuts, joins and moves, and paying for a move before it is made |
 | [hot-ranges](hot-ranges.md) | Cutting by load, and spreading a bulk load |
@@ -145,6 +148,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [contradictions](contradictions.md) | Where the documents disagreed, and what became of each |
 | [tests-for-five-earlier-fixes](tests-for-five-earlier-fixes.md) | Fixes that had no test |
 | [layout](layout.md) | The folders and their names, and a table from the old names to the new |
+| [gates](gates.md) | One ordered list of all that a call may wait for at its home |
 | [simulator](simulator.md) | Whole clusters from a seed |
 | [simulated-costs](simulated-costs.md) | Giving the simulator cores and prices, running it at a scale, and what it predicts |
 | [drop-and-random](drop-and-random.md) | Workloads that nobody tuned for, and a search for the capacity that noise cannot end |
