@@ -18,6 +18,10 @@ add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitial
 
 # A unity build includes its sources by their full paths, which would make each clone's objects differ.
 add_compile_options(-fmacro-prefix-map=${PROJECT_SOURCE_DIR}/=)
+# There, Clang would take one source's local names to shadow its neighbours' private ones.
+if(CMAKE_UNITY_BUILD AND CMAKE_CXX_COMPILER_ID STREQUAL "Clang")
+  add_compile_options(-Wno-shadow)
+endif()
 
 if(ROAMTREE_SANITIZE)
   # With all the checks to optimise, -O2 takes far longer to compile.

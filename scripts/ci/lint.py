@@ -1,4 +1,4 @@
-"""Makes the jobs that check the C++ sources, from the commands of the unity build in build/plain."""
+"""Makes the jobs that check the C++ sources, from the commands of a unity build."""
 
 import json
 import os
@@ -20,9 +20,9 @@ def git(*arguments: str) -> list[str] | None:
     return result.stdout.splitlines() if result.returncode == 0 else None
 
 
-def units() -> Iterator[tuple[str, dict[str, str], list[str]]]:
+def units(folder: str) -> Iterator[tuple[str, dict[str, str], list[str]]]:
     """For each run of the compiler: a name, its entry in the database, and our sources in it."""
-    for entry in json.loads(Path("build/plain/compile_commands.json").read_text()):
+    for entry in json.loads(Path(folder, "compile_commands.json").read_text()):
         path = Path(entry["file"])
         if path.parent.name == "Unity":
             name = f"{path.parents[1].stem}/{path.stem}"
@@ -41,17 +41,17 @@ def already_linted(release: str) -> set[str]:
     return set(git("ls-tree", "-r", "--name-only", release) or []) - {re.sub(r"\.h$", ".cc", path) for path in changed}
 
 
-def tidy_commands(release: str) -> dict[str, str]:
-    """Most of clang-tidy's time goes to headers, so it reads whole units."""
+def tidy_commands(release: str, folder: str, under: str = "") -> dict[str, str]:
+    """For the sources under that path. Most of clang-tidy's time goes to headers, so it reads whole units."""
     skipped, older = already_linted(release), git("ls-tree", "-r", "--name-only", RELEASE_0_4)
     commands = {}
-    for name, entry, sources in units():
-        linted = [source for source in sources
-                  if source not in skipped and not (TEST.search(source) and (older is None or source in older))]
+    for name, entry, sources in units(folder):
+        linted = [source for source in sources if source.startswith(under)
+                  and source not in skipped and not (TEST.search(source) and (older is None or source in older))]
         if linted:
             shown = "|".join([HEADERS, *(f"/{source}$" for source in linted)])
             commands[name] = shlex.join([
-                "clang-tidy-16", "-p", "build/plain", "--quiet", "--extra-arg=-Wno-unknown-warning-option",
+                "clang-tidy-16", "-p", folder, "--quiet", "--extra-arg=-Wno-unknown-warning-option",
                 "--extra-arg=-Wno-shadow", "--checks=-bugprone-suspicious-include", f"--header-filter={shown}",
                 entry["file"]])
     return commands
@@ -60,7 +60,7 @@ def tidy_commands(release: str) -> dict[str, str]:
 def include_commands() -> dict[str, str]:
     """Parses each source of the programs alone, since in a unit it can use what its neighbours include."""
     commands = {}
-    for name, entry, sources in units():
+    for name, entry, sources in units("build/plain"):
         if len(sources) > 1 and not TEST.search(sources[0]):
             words = shlex.split(entry["command"])
             compiler = shlex.join(["ccache", *words[:words.index("-o")], "-fsyntax-only", "-c"])

@@ -100,9 +100,12 @@ def steps() -> list[Step]:
         Step("planted_units", "planted", planted_units, ("build_planted",)),
         Step("plain_units", "unit", ctest("build/plain", without=TIMED_LAYERS), plain),
         Step("address_seeds", "address", sanitized_seeds, address),
-        Step("tidy", "lint", lambda: lint.tidy_commands(LAST_RELEASE), plain, packages=("peers", "clang")),
+        Step("tidy", "lint", lambda: lint.tidy_commands(LAST_RELEASE, "build/plain"), plain,
+             packages=("peers", "clang")),
         Step("other_seeds", "simulator", other_seeds, plain),
         Step("fuzzers", "fuzz", ctest("build/fuzz", r"\w+_fuzz"), ("build_fuzz",)),
+        Step("tidy_fuzzers", "fuzz", lambda: lint.tidy_commands(LAST_RELEASE, "build/fuzz", "tools/fuzz/"),
+             ("build_fuzz",)),
         Step("includes", "lint", lint.include_commands, plain, packages=("peers",)),
 
         Step("processes", "processes", "run_pytest plain -m 'not open_bug'", for_pytest, 8, 45,

@@ -109,7 +109,9 @@ bool GracefulShutdown::is_spared(const replica::Replica& replica) const {
 void GracefulShutdown::receive(PeerId from, const pb::Leaving& /*leaving*/) {
   if (transport_.address_of(from).empty()) return;
   const Instant now = clock_.now();
-  others_[from] = {.since = std::min(leaving_since(from), now), .heard_at = now};
+  // Apart from the assignment, since GCC may make the entry first, and leaving_since() reads it.
+  const Instant since = std::min(leaving_since(from), now);
+  others_[from] = {.since = since, .heard_at = now};
   pb::Spared& answer = *transport_.to(from).add_control()->mutable_spared();
   for (replica::Replica* replica : host_.replicas()) {
     if (std::ranges::count(replica->hint().members, from) != 0) {
