@@ -1,8 +1,9 @@
 # Where the time of the full tests goes
 
-**Decision.** `scripts/test all` builds once, starts the tests of real processes, and runs all that only computes beside them, at a lower priority.
-The tests of real processes with sanitizers come last, alone. It builds one earlier release in place of two, and leaves the simulator out of the build for races.
-No fault test lost a seed, a fault or a limit.
+**Decision.** `scripts/test` makes unity builds, and runs all that only computes from one queue, as many jobs as there are cores.
+The tests that use real clocks have a second queue, and a quarter of the cores to themselves. Every job has a limit, and its own processes, mounts and temporary folder.
+The first failure ends the run and is named last. Free disk is checked before the run and during it.
+No fault test lost a seed, a fault or a limit. [The last section](#at-release-090) has the reasons; those before it tell how the run grew.
 
 ## The problem
 
@@ -69,3 +70,62 @@ The seeds replay exactly, so they were not the cause. The script kept the IDs of
 With a stub for the simulator and IDs that wrap quickly, the script failed with "is not a child of this shell", in just the lines that the summary hides. `xargs` now runs the checks, and passes there. That this was the cause is inferred, since the log is gone.
 
 A report of a sanitizer in any process now fails the run: all write to one folder. With GCC, only the summary of undefined behaviour goes there, and only with `print_summary`.
+
+## At release 0.9.0
+
+A run was ended after 90 minutes. In its log, `store` aborted under the address sanitizer, and under the thread sanitizer its plain writes failed for 30 minutes.
+
+### What filled the disk
+
+Only a part of the log is left, so this is inferred.
+
+- The lanes began 20 s into the run, and the build for races took another 20. So the compiler's cache was warm: the machine had been used for development, and still held whatever that had left.
+- From that cache, five ordinary builds were written within a minute. The writes began to fail then, and half an hour later ruff's installation ended after one second.
+- The first guess was a test that fills the disk, since the failures begin at `HeldRoom`. That was wrong. It holds a few segments, and fails by itself once less than 1 GB is free.
+  Every test that fills a disk mounts a small one first, and `fill_up` now refuses any other. The unit tests use a limit on the size of files.
+- The tests of real processes hold up to 7.8 GB at once, with nine workers. A failed one kept its files, and nothing stopped the others, so a full disk stayed full.
+
+Each step now declares its disk. The run refuses to start without the sum, ends when 2 GB are left, and prints the most that it used.
+
+### Ways to hang or grow
+
+| Way | Now |
+|---|---|
+| No step had a limit, and a failure stopped nothing | `scripts/ci/runner.py`, with `tests/test_runner.py`. A job that passes its limit has its processes listed |
+| A test of real processes could wait for ever | After 900 s, its worker prints every stack and ends. An exception would only wait again for the child |
+| Two tests loaded rows until a refusal came | They fail after 500,000 rows |
+| An orphan could hold the output's pipe open | Output goes to a file, and a job's processes end with it |
+| Nearly 300 jobs could run at once, some at the lowest priority and with limits by the clock | One queue, whose jobs all have one priority |
+| A planted bug that was missed ran 2,000 seeds with any memory, and so did the next | 8 GB a seed, and no further bug is tried |
+| Installations and fuzzers had no limit | They are jobs like the others |
+| Lint's base was three releases old, and two old releases were built before the tests of real processes | One constant names the last release for both. It is built beside the rest |
+| The compiler's cache missed in another folder | It hashes relative paths |
+
+### Time
+
+These are processor times on a crowded machine.
+
+| Option | Result |
+|---|---|
+| Unity builds, twelve sources a unit | Taken. The server and simulator took 20 minutes in place of 56, and the stories 9 in place of about 61 |
+| lld | Taken. 0.6 s in place of 2.8 for the simulator |
+| clang-tidy on units | Taken. 22 s for twelve sources of `home`, where one alone takes 20. `misc-unused-using-decls` looks only at a unit's own text, and so is lost |
+| Parsing each source of the programs alone | Taken, since a unit hides a missing include, and users make ordinary builds. It costs 79 s for twelve sources of `home`. Tests are left out |
+| Dealing out the tests of real processes one at a time, to 13 workers | Taken. They last 155 minutes in all at a load of 110. In runs of up to thirty, the last percent took minutes |
+| The tests of installing, with the same units as the build | Taken. They find its objects, and take 20 and 14 s in place of 643 and 478 |
+| Fixed numbers of inputs for the fuzzers | Taken. Each gets what it ran in about twelve seconds of a core |
+| Sharing Raft's 300 seeds among jobs | Not needed. They take about 330 s with the address sanitizer, and start first |
+| One build with Clang for sanitizers and fuzzers | Not taken. It runs a quarter faster, but the same seeds then make other runs |
+
+### Why sanitized seeds had other trace hashes
+
+Two of eight seeds differed. Their packets were the same, until an event came 30 ns sooner, which is what one reading of a simulated clock costs.
+The statement was `others_[from] = {.since = leaving_since(from), ...}`, in `GracefulShutdown`. C++17 evaluates the right side first. GCC 12 does so with the sanitizer of undefined behaviour, but made the map's entry first without it.
+`leaving_since` then found an entry, and read the clock to see that it was old. The value is now computed before.
+
+### Under load
+
+At a load of 110 on 24 cores, 1,091 tests of real processes passed. Three of the status page failed, because Chromium's own start page logged that its fonts were slow. They now leave that page first.
+
+`test_a_slow_disk_is_relieved_of_its_groups` once failed at a load of 160, and that output is gone. It passed in the run above.
+A server hands a group over only to a member that has not itself waited 20 ms or more in the last minute, and at such a load all may have. That is a reading of the code, not a trace. The test is unchanged, and now has cores of its own.

@@ -78,7 +78,7 @@ build_release() {
 
 # The address sanitizer finds the same errors a tenth sooner if it keeps no whole stack for each
 # allocation. To see those stacks, run the failed test by itself.
-with_short_stacks() { ASAN_OPTIONS=malloc_context_size=3:hard_rss_limit_mb=12000 "$@"; }
+with_short_stacks() { ASAN_OPTIONS=malloc_context_size=3 "$@"; }
 
 # A bug may make a simulated cluster grow for ever. A run takes well under a tenth of this.
 limit_memory() { ulimit -v $((8 << 20)); }

@@ -109,7 +109,7 @@ def steps() -> list[Step]:
         Step("includes", "lint", lint.include_commands, plain, packages=("peers",)),
 
         Step("processes", "processes", "run_pytest plain -m 'not open_bug'", for_pytest, 8, 45,
-             is_timed=True, packages=(*PYTEST_PACKAGES, "bindings"), disk_gb=5),
+             is_timed=True, packages=(*PYTEST_PACKAGES, "bindings"), disk_gb=9),
         Step("address_processes", "address", "sanitized_pytest address", (*address, "install_node_clients"), 8,
              is_timed=True, packages=PYTEST_PACKAGES),
         Step("thread_processes", "thread", "sanitized_pytest thread", (*thread, "install_node_clients"), 8,
@@ -119,7 +119,7 @@ def steps() -> list[Step]:
         Step("plain_timed", "unit", ctest("build/plain", TIMED_LAYERS), plain, is_timed=True),
 
         Step("crowded", "crowded", "crowd_the_cores; run_pytest plain -m 'not open_bug'", for_pytest, 8, 120,
-             is_timed=True, packages=PYTEST_PACKAGES, disk_gb=5),
+             is_timed=True, packages=PYTEST_PACKAGES, disk_gb=9),
         Step("open_bugs", "open_bugs", "run_pytest plain -m open_bug -rsX", for_pytest, 8, 240,
              is_timed=True, packages=("processes", "open_bugs"), disk_gb=5),
     ]
