@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from statistics import mean
 
 from figures import Figures
+from ladder import highest_borne
 from trial import REFUSED, Flags, NoResult, Trial, result_of
 
 # What the benchmark printed, and the row's own figures.
@@ -40,6 +41,8 @@ class Row:
     # The figure that the row is for.
     headline: str
     measure: Callable[[Trial], Measured] = run_once
+    # By default, as share_cores chooses.
+    server_cores: int | None = None
 
     def flags_of_round(self, number: int, given: Flags) -> Flags:
         own = {f"--{name}": values for name, *values in map(str.split, self.flags.split("--")[1:])}
@@ -178,12 +181,29 @@ def fair_rate(trial: Trial) -> Measured:
                     "passed": int(result["within_limit"])}
 
 
+def borne(trial: Trial) -> Measured:
+    results: list[dict] = []
+
+    def offer(rate: float, seconds: float) -> dict:
+        results.append(trial.run({"--rate": [int(rate)], "--seconds": [seconds]}))
+        return results[-1]
+
+    rate = highest_borne(offer, *(float(trial.flags[name][0]) for name in ("--rate", "--seconds", "--p99-ms")))
+    return results[-1], {"borne": rate, "wrong": sum(result["wrong_answers"] for result in results)}
+
+
 DENSE = "--servers 12 --clients 20"
 FAR = "--servers 12 --rtt-ms 2 --p99-ms 50"
 SEARCH = "--find-capacity --rate 200000"
 WORKLOADS = "browse hotkey onsale append shift uniform paper80 paper50".split()
 
+# A twentieth of the fleet's servers, with as many keys on each: 50 million, replicas included.
+PART_OF_THE_FLEET = ("--servers 6 --keys 100000000 --clients 100 --tls --rtt-ms 2 --p99-ms 50 "
+                     "--timeout 3 --ramp --warmup 4 --seconds 65")
+
 ROWS = {
+    "main-job": Row("The rate borne on onsale, with 50 million keys on each server",
+                    f"{PART_OF_THE_FLEET} --rate 250000", "borne", borne, server_cores=6),
     "capacity": Row("Capacity on onsale", f"{DENSE} {SEARCH}", "capacity"),
     "busy": Row("Latency at 850,000", f"{DENSE} --rate 850000", "lookup_p50_ms"),
     "idle": Row("Latency of an idle cluster", "--servers 12 --clients 1 --rate 500 --batch-ms 0",

@@ -18,6 +18,8 @@ UP_FLAGS = {"--replicas",
 INDEX_FLAGS = {"--workload", "--keys", "--records", "--shape"}
 BASE_PORT = 18400
 REFUSED = 3
+# A large load fills the disks' queues.
+LOAD_TIMEOUT_S = 60
 
 
 class NoResult(Exception):
@@ -109,6 +111,6 @@ def loaded_trial(programs: Path, flags: Flags, server_cores: int | None) -> Iter
         os.environ["ROAMTREE_CLUSTER"] = ",".join(cluster.addresses)
         trial = Trial(cluster, client_cpus, flags)
         cleanup.callback(trial.kill_children)
-        trial.load_s = result_of(trial.start("load", {}))["seconds"]
+        trial.load_s = result_of(trial.start("load", {"--timeout": [LOAD_TIMEOUT_S]}))["seconds"]
         cluster.settle()
         yield trial
