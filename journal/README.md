@@ -74,6 +74,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 
 | Speed | |
 |---|---|
+| [where-the-time-goes](where-the-time-goes.md) | The main job at full size, beside the limit: its phases, its tails, and what the machines were doing |
 | [topology](topology.md) | The planner chooses a few relays for all traffic. This replaces relays-by-price |
 | [gathered-leaders](gathered-leaders.md) | One leader for each set of members, on the machine that loses least time |
 | [few-links-on-fleets](few-links-on-fleets.md) | What 100 machines made of those two |
