@@ -4,7 +4,7 @@
 So the same rules of time hold at every level, and three special cases are gone. No reboot, pause or repair under a new home ends a hold early.
 An older program may lead next, and takes every offset as zero. So no offset is above zero, holds are dated no earlier than its time, and a `Leap` catches up with that.
 A clock that carries on from a note of 0.4.0 keeps the ID zero, and so a group's first anchors can tell who has rebooted.
-The price is that holds can wait or last longer while clocks are far apart. The code is [`home/older_homes.h`](../src/home/older_homes.h).
+The price is that holds can wait or last longer while clocks are far apart. The code is `home/older_homes.h`.
 
 ## The problem
 

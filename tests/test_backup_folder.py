@@ -199,15 +199,6 @@ def test_a_standby_erases_before_it_stores(new_cluster, tmp_path):
     standby("get", "old", *PATIENTLY, expect=NO)
 
 
-def test_below_level_6_a_backup_is_a_plain_scan_and_says_so(new_cluster, tmp_path):
-    cluster = new_cluster(3, "--feature-level", 5)
-    cluster("put", "seat", "ann")
-    assert "no one instant" in cluster("backup", tmp_path / "file").stderr
-    assert "1 rows, of no one instant" in roamtree("restore", tmp_path / "file", "--dry-run").stdout
-    for command in ("backup", tmp_path / "folder", "--follow"), ("dump", "--at-one-instant"):
-        assert_one_sentence(cluster(*command, expect=REFUSED), "level 6")
-
-
 def test_the_guides_commands_work(new_cluster, tmp_path):
     main, spare, standby, other = new_cluster(), new_cluster(), new_cluster(), new_cluster()
     main("put", "event7/seat", "ann")

@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 from harness import DONE, PATIENTLY, REFUSED, UNKNOWN, request_id, roamtree, wait_until
+from last_release import LAST_LEVEL
 from load import under_load
 from test_disk_faults import committed_entries, fill_up, mount_small_disk  # noqa: F401 (a fixture)
 
@@ -167,9 +168,8 @@ def test_a_damaged_store_is_rebuilt_in_the_room_that_it_had(mount_small_disk, ne
     fleet.assert_none_has_ended(fleet.servers)
 
 
-@pytest.mark.parametrize("level", [3, 6])
-def test_a_backup_through_a_server_that_cannot_save_the_new_level(mount_small_disk, new_fleet, new_cluster, tmp_path, level):
-    fleet = new_fleet([{}, {}, {"--feature-level": level}], prepare=lambda fleet: mount_small_disk(fleet.servers[0].disk))
+def test_a_backup_through_a_server_that_cannot_save_the_new_level(mount_small_disk, new_fleet, new_cluster, tmp_path):
+    fleet = new_fleet([{}, {}, {"--feature-level": LAST_LEVEL}], prepare=lambda fleet: mount_small_disk(fleet.servers[0].disk))
     full, _, last = fleet.servers
     release = "delete", "seat", "--request-id", request_id(), *PATIENTLY
     fleet("put", "seat", "ann", *PATIENTLY)
@@ -182,7 +182,7 @@ def test_a_backup_through_a_server_that_cannot_save_the_new_level(mount_small_di
     last.stop()
     del last.flags["--feature-level"]
     last.start()
-    fleet.await_status(lambda status: all((group["feature_level"] or 0) > level for group in status["groups"]))
+    fleet.await_status(lambda status: all((group["feature_level"] or 0) > LAST_LEVEL for group in status["groups"]))
 
     roamtree("backup", tmp_path / "backup", *PATIENTLY, cluster=full.address)
     spare = new_cluster()

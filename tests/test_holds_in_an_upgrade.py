@@ -1,4 +1,4 @@
-"""Holds that were made together, in groups of which some still have a home of release 0.7.0."""
+"""Holds that were made together, in groups of which some still have a home of release 0.8.0."""
 
 import time
 

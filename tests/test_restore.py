@@ -217,9 +217,8 @@ def test_a_retry_does_not_confirm_a_sale_that_replace_undid(new_cluster, tmp_pat
     cluster(*kept)
 
 
-@pytest.mark.parametrize("level", [(), ("--feature-level", 6)])
-def test_only_a_repeat_takes_the_instant_of_an_interrupted_restore(new_cluster, tmp_path, level):
-    main, spare = new_cluster(), new_cluster(3, *level)
+def test_only_a_repeat_takes_the_instant_of_an_interrupted_restore(new_cluster, tmp_path):
+    main, spare = new_cluster(), new_cluster()
     main("load", "-", *PATIENTLY, stdin=lines(MANY))
     first_keys = "--only-absent", "--to", "1"
     with following("backup", tmp_path, main) as follower:
@@ -271,8 +270,8 @@ def test_restores_of_different_keys_do_not_stop_each_other(new_cluster, tmp_path
     assert new("dump", *PATIENTLY).stdout == rows
 
 
-def test_only_absent_works_below_level_4(new_cluster, tmp_path):
-    cluster = new_cluster(3, "--feature-level", 3)
+def test_only_absent_keeps_present_keys_and_the_ends_of_holds(new_cluster, tmp_path):
+    cluster = new_cluster()
     cluster("load", "-", *PATIENTLY, stdin="a\told\nb\told\n")
     cluster("put", "hold", "old", "--ttl", 3600)
     cluster("backup", tmp_path / "backup")
@@ -357,9 +356,8 @@ def test_an_interrupted_restore_that_was_finished_in_parts_does_not_run_again(ha
     cluster("get", "00007", expect=NO)
 
 
-@pytest.mark.parametrize("flags", [(), ("--feature-level", 3)])
-def test_a_loaded_row_that_has_ended_erases_nothing(new_cluster, flags):
-    cluster, in_seconds = new_cluster(3, *flags), int(time.time()) + 600
+def test_a_loaded_row_that_has_ended_erases_nothing(new_cluster):
+    cluster, in_seconds = new_cluster(), int(time.time()) + 600
     cluster("put", "a", "sold")
     rows = f"a\tx\texpires={in_seconds}\nb\tfirst\nb\tx\texpires=1\nc\tx\texpires={in_seconds}\n"
     said = cluster("load", "-", stdin=rows).stdout

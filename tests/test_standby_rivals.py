@@ -8,7 +8,7 @@ import pytest
 from harness import (BAD_INPUT, DONE, NO, PATIENTLY, REFUSED, ROAMTREE, TIMEOUT_S, UNKNOWN, assert_one_sentence, lines,
                      pause_when, request_id, roamtree, wait_until)
 from instants import following
-from last_release import LAST, needs_last_release
+from last_release import LAST, LAST_LEVEL, needs_last_release
 from test_restore import MANY, halt, restoring
 
 ROWS = 200_000
@@ -175,9 +175,8 @@ def test_a_standbys_keys_take_no_write_until_it_ends(new_cluster, folder, end):
     standby("insert", "event3", "sold", *PATIENTLY)
 
 
-@pytest.mark.parametrize("level", [(), ("--feature-level", 6)])
-def test_a_standby_is_neither_fed_nor_taken_over_for_more_keys_than_it_has(new_cluster, folder, level):
-    standby = new_cluster(3, *level)
+def test_a_standby_is_neither_fed_nor_taken_over_for_more_keys_than_it_has(new_cluster, folder):
+    standby = new_cluster()
     standby("restore", folder, "--replace", "--new-standby", "--to", "event2", *PATIENTLY)
     for wider in [], ["--to", "event3"]:
         assert_feeder_is_refused(folder, standby, *wider)
@@ -261,18 +260,24 @@ def test_read_only_credentials_are_told_that_they_cannot_feed(locked, new_cluste
     assert locked.cluster.status()["standby_lag_ms"] is None
 
 
+def at_level_6(new_fleet):
+    """At that level the last release records no job in group 0, and a standby has no phase."""
+    return new_fleet(flags={"--feature-level": 6}, program=LAST)
+
+
 def upgrade(fleet):
     for server in fleet.servers:
         server.stop()
+        server.flags.pop("--feature-level", None)
         server.program = fleet.program = ROAMTREE
         server.start()
         fleet.await_health()
-    fleet.await_status(lambda status: status["feature_level"] > 6)
+    fleet.await_status(lambda status: status["feature_level"] > LAST_LEVEL)
 
 
 @needs_last_release
 def test_a_restore_that_was_interrupted_before_an_upgrade_is_still_unfinished(new_fleet, new_cluster, tmp_path):
-    main, spare, file = new_cluster(), new_fleet(program=LAST), tmp_path / "backup"
+    main, spare, file = new_cluster(), at_level_6(new_fleet), tmp_path / "backup"
     main("load", "-", *PATIENTLY, stdin=lines(MANY))
     main("backup", file, *PATIENTLY)
     with restoring(spare, file) as job:
@@ -286,10 +291,11 @@ def test_a_restore_that_was_interrupted_before_an_upgrade_is_still_unfinished(ne
 
 
 @needs_last_release
-def test_a_standby_of_the_last_releases_command_takes_no_write_until_its_takeover(new_cluster, folder):
-    standby, keys = new_cluster(), ("--from", "e", "--to", "f", *PATIENTLY)
+def test_a_standby_from_level_6_takes_no_write_until_its_takeover(new_fleet, folder):
+    standby, keys = at_level_6(new_fleet), ("--from", "e", "--to", "f", *PATIENTLY)
     standby("put", "other", "row", *PATIENTLY)
     standby("restore", folder, "--replace", "--new-standby", *keys, program=LAST)
+    upgrade(standby)
     sale = "insert", "event3", "sold", *PATIENTLY
     assert "standby" in standby(*sale, expect=REFUSED).stderr
     standby("delete", "other", *PATIENTLY)
@@ -310,17 +316,6 @@ def test_a_rescue_by_the_last_releases_command_bars_earlier_request_ids(new_clus
 
 
 @needs_last_release
-@pytest.mark.parametrize("flags", [[], ["--replace"]])
-def test_the_last_releases_command_begins_no_restore_that_a_later_one_could_not_stop(new_cluster, folder, flags):
-    cluster = new_cluster()
-    said = cluster("restore", folder, *flags, *PATIENTLY, program=LAST, expect=BAD_INPUT)
-    assert "use a client of its version" in said.stderr
-    assert cluster("dump", *PATIENTLY).stdout == ""
-    cluster("restore", folder, *flags, *PATIENTLY)
-    assert cluster("dump", *PATIENTLY).stdout != ""
-
-
-@needs_last_release
 @pytest.mark.parametrize("level_rises", [False, True])
 def test_no_feeder_undoes_a_restore_by_the_last_releases_command(new_cluster, new_fleet, tmp_path, level_rises):
     main, spare = new_cluster(), new_fleet([{}, {}, {"--feature-level": 7}])
@@ -331,7 +326,6 @@ def test_no_feeder_undoes_a_restore_by_the_last_releases_command(new_cluster, ne
     spare("restore", tmp_path, *PATIENTLY, program=LAST)
     spare("put", "seat", "sold", *PATIENTLY)
     if level_rises:
-        del spare.servers[2].flags["--feature-level"]
         upgrade(spare)
         spare.await_status(lambda status: all((group["feature_level"] or 0) > 7 for group in status["groups"]))
     with restoring(spare, tmp_path, "--follow", "--replace") as feeder:
@@ -342,7 +336,7 @@ def test_no_feeder_undoes_a_restore_by_the_last_releases_command(new_cluster, ne
 
 @needs_last_release
 def test_a_standby_that_is_upgraded_in_the_middle_of_an_instant_takes_over(new_fleet, new_cluster, tmp_path):
-    main, standby, folder = new_cluster(3, "--feature-level", 6), new_fleet(program=LAST), tmp_path / "instants"
+    main, standby, folder = new_cluster(), at_level_6(new_fleet), tmp_path / "instants"
     folder.mkdir()
     with (following("backup", folder, main, program=LAST) as follower,
           following("restore", folder, standby, program=LAST) as feeder):
@@ -363,9 +357,11 @@ def test_a_standby_that_is_upgraded_in_the_middle_of_an_instant_takes_over(new_f
 
 
 @needs_last_release
-@pytest.mark.parametrize("program", [LAST, ROAMTREE], ids=["old", "new"])
-def test_a_feeder_outlives_the_upgrade_of_its_standby(new_fleet, new_cluster, tmp_path, program):
-    main, standby, folder = new_cluster(), new_fleet(program=LAST), tmp_path / "instants"
+@pytest.mark.parametrize("program, level", [(LAST, 6), (LAST, LAST_LEVEL), (ROAMTREE, LAST_LEVEL)],
+                         ids=["old-at-level-6", "old", "new"])
+def test_a_feeder_outlives_the_upgrade_of_its_standby(new_fleet, new_cluster, tmp_path, program, level):
+    main, folder = new_cluster(), tmp_path / "instants"
+    standby = new_fleet(flags={"--feature-level": level}, program=LAST)
     folder.mkdir()
     with following("backup", folder, main), following("restore", folder, standby, program=program) as feeder:
         feeder.catch_up()

@@ -1,4 +1,4 @@
-"""Upgrades a cluster from release 0.4.0, a server at a time, under load.
+"""Upgrades a cluster from release 0.8.0, a server at a time, under load.
 
 `scripts/test processes` builds that release from the git history. See src/base/features.h for what
 a feature level is, and test_old_data.py for the data of earlier releases.
@@ -6,29 +6,22 @@ a feature level is, and test_old_data.py for the data of earlier releases.
 
 import functools
 import itertools
-import os
 import shutil
-import subprocess
-import time
-from pathlib import Path
 
 import pytest
-from harness import (BAD_INPUT, BENCH, DONE, NO, TIMEOUT_S, PATIENTLY, ROAMTREE, ROOT,
-                     assert_promises_kept, free_ports, in_background, lines, request_id, roamtree,
+from harness import (BAD_INPUT, BENCH, DONE, NO, TIMEOUT_S, PATIENTLY, ROAMTREE,
+                     assert_promises_kept, in_background, lines, request_id, roamtree,
                      save_history, wait_until)
-from hostile import HungUp, Link, tls_context
+from hostile import Link
+from last_release import LAST, LAST_BENCH, LAST_LEVEL, needs_last_release
 from load import Caller, contend_for_seats, under_load
 from test_disk_faults import fill_up, mount_small_disk  # noqa: F401 (a fixture)
-from test_python import roamtree as package
 
-OLD_BIN = Path(os.environ.get("ROAMTREE_OLD_BIN", ROOT / "build" / "previous" / "bin"))
-OLD, NEW = OLD_BIN / "roamtree", ROAMTREE
-OLD_BENCH = OLD_BIN / "roamtree-bench"
-OLD_LEVEL = 3
+OLD, NEW = LAST, ROAMTREE
+OLD_BENCH, OLD_LEVEL = LAST_BENCH, LAST_LEVEL
 HOUR_S = 3600
 
-pytestmark = pytest.mark.skipif(
-    not OLD.exists(), reason=f"{OLD} is missing; `scripts/test processes` builds it")
+pytestmark = needs_last_release
 
 
 class Upgrade:
@@ -38,9 +31,9 @@ class Upgrade:
     keep branches moving.
     """
 
-    def __init__(self, fleet, old=OLD):
+    def __init__(self, fleet):
         self.fleet = fleet
-        self.programs = (old, NEW)
+        self.programs = (OLD, NEW)
         self.calls = []
         self.clients = [Caller(fleet, self.calls, program) for program in self.programs]
         self.answered_writes = []
@@ -213,17 +206,6 @@ def test_snapshots_pass_between_the_programs(new_fleet, sender, receiver):
     assert "installed a snapshot" in wiped.log()
 
 
-def test_an_idle_client_may_use_the_new_operations_once_all_are_upgraded(new_fleet):
-    fleet = new_fleet(3, program=OLD)
-    fleet.program = NEW
-    with package.Client(fleet.addresses, timeout=TIMEOUT_S) as client:
-        with pytest.raises(package.Refused, match="upgrade every server"):
-            client.add("sold", 1)
-        switch_all(fleet, NEW)
-        await_newest_level(fleet)
-        assert client.add("sold", 1) == 1
-
-
 def test_backups_pass_between_the_programs(new_fleet, new_cluster, tmp_path):
     old, new, file = new_fleet(3, program=OLD), new_cluster(), tmp_path / "backup"
     old("put", "seat", "ann", *PATIENTLY)
@@ -254,69 +236,6 @@ def test_a_cluster_that_went_back_can_still_be_rescued(new_fleet, tmp_path):
     fleet.await_status(lambda status: not any(group["leader"] for group in status["groups"]))
     fleet("rescue", "--lost", ",".join(map(str, lost)), "--accept-data-loss", *PATIENTLY)
     assert fleet("get", "kept", *PATIENTLY).stdout == "old\n"
-
-
-@pytest.mark.parametrize("upgraded", [1, 2])
-@pytest.mark.parametrize("jump_s", [3, 2 * HOUR_S])
-def test_a_lasting_jump_in_the_middle_of_an_upgrade_ends_no_hold(new_fleet, upgraded, jump_s):
-    """The old programs follow the jump, and the hold's home runs the new one."""
-    fleet = new_fleet(3, {"--clock-jump-wait": 1}, program=OLD)
-    began = time.monotonic()
-    fleet("insert", "seat", "alice", "--ttl", HOUR_S, *PATIENTLY)
-    home = fleet.home_of("seat")
-    in_turn = sorted(fleet.servers, key=lambda server: server is not home)
-    fleet.program = NEW
-
-    def upgrade(servers):
-        for server in servers:
-            server.stop()
-            server.program = NEW
-            server.start()
-            wait_until(lambda: fleet("put", "plain", "bob", expect=None).returncode == DONE)
-
-    def assert_the_hold_has_its_time():
-        left_s = float(fleet("ttl", "seat", *PATIENTLY).stdout)
-        # The client reckons the time left, and may be a moment behind.
-        assert HOUR_S - (time.monotonic() - began) - 1 <= left_s <= HOUR_S
-
-    upgrade(in_turn[:upgraded])
-    wait_until(lambda: fleet.home_of("seat") is home)
-    for server in fleet.servers:
-        server.set_dials(wall_error_s=jump_s)
-    wait_until(lambda: all("followed again" in server.log() for server in in_turn[upgraded:]))
-    for _ in range(5):
-        time.sleep(1)
-        assert_the_hold_has_its_time()
-    upgrade(in_turn[upgraded:])
-    fleet.await_status(lambda status: OLD_LEVEL not in levels(status))
-    assert_the_hold_has_its_time()
-
-
-@pytest.mark.parametrize("is_home", [True, False])
-def test_one_reboot_into_the_new_program_ends_no_hold(new_fleet, is_home):
-    """Two clocks are set back while the third is away, and the reboot puts one of them right."""
-    hold_s = 12
-    fleet = new_fleet(3, {"--clock-jump-wait": 1}, program=OLD)
-    fleet("put", "plain", "alice", *PATIENTLY)
-    home = fleet.home_of("seat")
-    away, follower = (server for server in fleet.servers if server is not home)
-    rebooted, slow = (home, follower) if is_home else (follower, home)
-    away.pause()
-    for server in slow, rebooted:
-        server.set_dials(wall_error_s=-6)
-    wait_until(lambda: all("followed again" in server.log() for server in (slow, rebooted)))
-    time.sleep(6)
-    began = time.monotonic()
-    fleet("insert", "seat", "alice", "--ttl", hold_s, *PATIENTLY)
-
-    rebooted.stop()
-    rebooted.lose_token()
-    rebooted.set_dials(wall_error_s=0)
-    rebooted.program = NEW
-    rebooted.start()
-    away.resume()
-    wait_until(lambda: fleet("insert", "seat", "bob", expect=None).returncode == DONE)
-    assert time.monotonic() - began >= hold_s
 
 
 def test_the_old_program_is_shut_out_afterwards(fleet):
@@ -354,7 +273,7 @@ def test_a_server_from_before_the_last_release_is_told_the_way_forward(new_fleet
     server = new_fleet().servers[0]
     link = Link(server.address)
     link.send(f"steady_ms: 1 feature_level: {OLD_LEVEL - 1} control {{ directory_query {{}} }}")
-    wait_until(lambda: "Upgrade every server to 0.4.0 first, or stop them all" in server.log())
+    wait_until(lambda: "Upgrade every server to 0.8.0 first, or stop them all" in server.log())
 
 
 def test_a_cluster_that_was_held_below_the_last_level_rises_to_it(new_fleet):
@@ -377,19 +296,3 @@ def test_a_disk_that_fills_during_an_upgrade_holds_no_group_back(mount_small_dis
         if server is fleet.servers[0]:
             fill_up(server)
     await_newest_level(fleet)
-
-
-def test_an_old_server_refuses_a_certificate_with_prefixes(tmp_path):
-    roamtree("certs", "--dir", tmp_path)
-    roamtree("certs", "--dir", tmp_path, "--role", "read-only", "--name", "team", "--read", "a/")
-    address = f"127.0.0.1:{free_ports(1)}"
-    with subprocess.Popen([OLD, "serve", "--dir", tmp_path / "data", "--listen", address, "--join", address,
-                           "--http", "off", "--credentials", tmp_path / "server"],
-                          stderr=subprocess.PIPE, text=True) as server:
-        try:
-            assert any("Serving" in line for line in server.stderr)
-            Link(address, tls_context(tmp_path / "read-only"))
-            with pytest.raises(HungUp):
-                Link(address, tls_context(tmp_path / "team"))
-        finally:
-            server.kill()

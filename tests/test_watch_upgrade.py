@@ -1,4 +1,4 @@
-"""Tokens and followers of release 0.7.0 go on through an upgrade, with either release's command."""
+"""Tokens and followers of release 0.8.0 go on through an upgrade, with either release's command."""
 
 import subprocess
 

@@ -30,12 +30,7 @@ class ReplicasTask final : public AdminTask {
           fmt::format("Another command has since set {} replicas, so the change to {} has ended.",
                       status.replicas, replicas_));
     }
-    // An older server would close the link.
-    const bool may_ask = status.feature_level >= raw(kFiveReplicas);
-    if (status.replicas == replicas_ && (is_logged_ || !may_ask)) return watch_groups(status);
-    if (!may_ask) {
-      return finish(Outcome::kBadInput, "This needs release 0.7.0; upgrade every server first.");
-    }
+    if (status.replicas == replicas_ && is_logged_) return watch_groups(status);
     const std::string& planner = status.groups.front().leader;
     if (planner.empty() || is_logged_) return;
     message_to(planner).mutable_replicas_request()->set_replicas(replicas_);

@@ -19,10 +19,6 @@ class TopologyTask final : public AdminTask {
   }
 
   void surveyed(const ClusterStatus& status) override {
-    // An older server would close the link.
-    if (status.feature_level < raw(kTopology)) {
-      return finish(Outcome::kBadInput, "This needs release 0.6.0; upgrade every server first.");
-    }
     if (is_logged_ && serialize(status.topology.setting()) == serialize(setting_)) {
       return finish(Outcome::kDone, status.describe_topology());
     }

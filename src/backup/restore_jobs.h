@@ -36,8 +36,8 @@
 //    keys the repeat of an open job must leave out. A job is refused if it leaves no room for that.
 //    Older jobs become one *summary*, which also spans the keys between theirs.
 //
-// Below the level kRestoreJobs, group 0 records only a standby, with no phase, and only a standby's
-// processes have fences. The groups list the other restores, and a repeat makes a job of one.
+// In data from below the level kRestoreJobs, group 0 has recorded only a standby, with no phase.
+// The groups list the other restores, and a repeat makes a job of one.
 #pragma once
 
 #include <cstdint>

@@ -26,7 +26,7 @@ class Requests {
   // draining has been logged.
   pb::Verdict drain(const std::string& address, const pb::Directory& directory);
   // Asks for every group to have this many members. The verdict is PENDING until the directory says
-  // so, and the groups then follow in turn. The caller checks the feature level.
+  // so, and the groups then follow in turn.
   pb::Verdict set_replicas(int replicas, const pb::Directory& directory);
   // Enters what has been asked for since the last plan into the next.
   void grant(pb::Directory& next);

@@ -56,13 +56,6 @@ TEST_F(Resizing, ReplicaSetsBecomeFewAgainWhicheverServersGo) {
   EXPECT_TRUE(are_apart(directory, &pb::Directory::Server::zone));
 }
 
-TEST_F(Resizing, NoGroupRetiresBelowItsFeatureLevel) {
-  level = kTopology;
-  start({servers.begin(), servers.begin() + 6});
-  await_drain(server_at(0));
-  EXPECT_EQ(directory.groups_size(), 25);
-}
-
 TEST_F(Resizing, ADrainEndsThoughItsGroupsCannotBeEmptied) {
   start({servers.begin(), servers.begin() + 6});
   fill_groups(100);

@@ -12,7 +12,6 @@ namespace roamtree::balance {
 // Those go that would need the most copies: first the groups of draining servers, and then those
 // whose replica sets are the rarest.
 void mark_surplus_groups(pb::Directory& directory, size_t groups_per_server) {
-  if (directory.feature_level() < raw(kRetiredGroups)) return;
   std::set<uint64_t> draining;
   for (const pb::Directory::Server& server : directory.servers()) {
     if (server.draining()) draining.insert(raw(server_id(server.address())));

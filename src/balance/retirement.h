@@ -37,7 +37,7 @@
 
 namespace roamtree::balance {
 
-// Step 1. It does nothing below the feature level kRetiredGroups.
+// Step 1.
 void mark_surplus_groups(pb::Directory& directory, size_t groups_per_server);
 
 class Retirement {

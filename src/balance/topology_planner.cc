@@ -74,10 +74,7 @@ void TopologyPlanner::hear(const pb::Report& report, const pb::Directory& direct
 pb::Verdict TopologyPlanner::fix(const pb::TopologySetting& setting,
                                  const pb::Directory& directory) {
   pb::Verdict verdict;
-  if (directory.feature_level() < raw(kTopology)) {
-    verdict.set_reason(fmt::format(
-        "This needs feature level {}; upgrade every server, and try again.", raw(kTopology)));
-  } else if (1us * setting.gap_us() > kLongestFixedGap) {
+  if (1us * setting.gap_us() > kLongestFixedGap) {
     verdict.set_reason(fmt::format("A gap can be {} ms at most.", kLongestFixedGap / 1ms));
   }
   if (!verdict.reason().empty()) {
@@ -100,7 +97,7 @@ std::optional<pb::Topology> TopologyPlanner::plan(const pb::Directory& directory
   if (now - std::exchange(planned_at_, now) > freshness) listening_since_ = now;
   absl::erase_if(heard_, [&](const auto& entry) { return now - entry.second.at > freshness; });
   const Duration listened = now - listening_since_;
-  if (directory.feature_level() < raw(kTopology) || listened < freshness) return std::nullopt;
+  if (listened < freshness) return std::nullopt;
 
   const TopologySettings& settings = settings_.topology;
   const std::vector<TopologyServer> servers = candidates(directory);

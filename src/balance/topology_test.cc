@@ -21,7 +21,7 @@ class TopologyTest : public ::testing::Test {
       servers[i].set_zone(fmt::format("z{}", i / 2 % 3));
     }
     directory = found_cluster(1, servers, 4);
-    directory.set_feature_level(raw(kTopology));
+    directory.set_feature_level(raw(kNewestFeatureLevel));
     run_for(2s);
   }
 
@@ -235,15 +235,6 @@ TEST_F(TopologyTest, AnOperatorFixesSomePartsAndFreesThemAgain) {
   EXPECT_LE(topology().gap_us(), 5000);
   setting.set_gap_us(21'000);
   EXPECT_EQ(planner->fix(setting, directory).kind(), pb::Verdict::REFUSED);
-}
-
-TEST_F(TopologyTest, AClusterWithOlderServersHasNone) {
-  directory.set_feature_level(raw(kTopology) - 1);
-  clients = 400;
-  rate = 1'500'000;
-  EXPECT_EQ(planner->fix({}, directory).kind(), pb::Verdict::REFUSED);
-  run_for(5s);
-  EXPECT_FALSE(directory.has_topology());
 }
 
 TEST(ChooseTopology, ASmallClustersGapFollowsWhatItsPacketsCost) {

@@ -28,8 +28,8 @@ enum class FeatureLevel : uint32_t {};
 // Every group begins at this level.
 inline constexpr FeatureLevel kFirstFeatureLevel{0};
 // The least that another program must know to run beside this one, and the release that has it.
-inline constexpr FeatureLevel kOldestFeatureLevel{3};
-inline constexpr char kOldestRelease[] = "0.4.0";
+inline constexpr FeatureLevel kOldestFeatureLevel{7};
+inline constexpr char kOldestRelease[] = "0.8.0";
 // The newest that this program knows.
 inline constexpr FeatureLevel kNewestFeatureLevel{8};
 
@@ -53,12 +53,8 @@ inline constexpr FeatureLevel kChangesInPlace{2};
 // A group stops if it has gone back to before one of its moves (home/move/history_check.h).
 inline constexpr FeatureLevel kForgottenMoves{3};
 
-// Servers answer the questions by which a group finds that out. It is the program's level that
-// counts here, since a directory that was restored with the group may be of any.
-inline constexpr FeatureLevel kHistoryQuestions{4};
-
-// A group moves the ends of its holds when its time leaps (group/hold_shift.h).
-inline constexpr FeatureLevel kShiftedHolds{3};
+// A server keeps a spare copy of its identity (control/identity.h).
+inline constexpr FeatureLevel kSpareIdentity{3};
 
 // A purge stops once it has written enough bytes, and a load rewrites a leaf once for many rows,
 // however long that leaf's own rows are when spelled out.
@@ -101,14 +97,9 @@ inline constexpr FeatureLevel kExactRestoreBars{8};
 // A write may have several steps, and leave intents in other groups (home/atomic/coordinator.h).
 inline constexpr FeatureLevel kAtomicWrites{4};
 
-// Such a write changes several rows in place (group/row_edits.h), and one write may resolve several
-// intents (home/atomic/resolver.h).
+// Such a write changes several rows in place (group/row_edits.h).
 inline constexpr FeatureLevel kStepsInPlace{5};
-inline constexpr FeatureLevel kSharedResolutions{5};
 
-// Its steps can be run again under their own pins, as of one instant, and its new holds begin
-// together though their groups' times differ (home/atomic/part_holds.h).
-inline constexpr FeatureLevel kOneInstantForHolds{7};
 // A group notes how far its holds' ends are from those that they were given (group/given_ends.h).
 inline constexpr FeatureLevel kGivenEnds{8};
 // It notes which ends were loaded, and a reset moves all others back (group/hold_shift.h).
@@ -125,12 +116,6 @@ inline constexpr FeatureLevel kRoomForClaims{7};
 // Leaves that erasures have thinned are packed into fewer (home/repacker.h).
 inline constexpr FeatureLevel kRepacking{7};
 
-// Whoever ships a read may ask a follower to confirm its home (walk/witnesses.h).
-inline constexpr FeatureLevel kWitnesses{5};
-
-// The directory names relays and a gap for links (balance/topology.h).
-inline constexpr FeatureLevel kTopology{5};
-
 // The request ID table has generations, is changed in place, and may take more of a slice
 // (group/id_generations.h).
 inline constexpr FeatureLevel kIdGenerations{5};
@@ -138,20 +123,13 @@ inline constexpr FeatureLevel kIdGenerations{5};
 // A group logs anchors for its members' steady clocks, and goes by those (group/group_time.h).
 inline constexpr FeatureLevel kAnchoredTime{4};
 
-// A group can owe moved holds some time, in place of changing their ends (group/hold_shift.h).
-inline constexpr FeatureLevel kOwedTime{5};
-
 // Groups log marks, which together make one instant of the index.
 inline constexpr FeatureLevel kMarks{6};
 
 // A mark says which history it is of, and leaves out the groups that have yet to be founded.
 inline constexpr FeatureLevel kMarkHistory{7};
-// Readers of changes name a move by a random ID, and not by its number.
-inline constexpr FeatureLevel kAdoptionIds{7};
 // Group 0 stops until a rescue if it has forgotten that groups came or went.
 inline constexpr FeatureLevel kForgottenGroups{7};
-// The directory notes that a group has had a leader, even if it is not founded yet.
-inline constexpr FeatureLevel kLedGroups{7};
 
 // Replicas keep the changes of the ranges that somebody has asked for.
 inline constexpr FeatureLevel kStreams{6};
@@ -178,14 +156,5 @@ inline constexpr FeatureLevel kWriteOutcomes{8};
 inline constexpr FeatureLevel kOrphanRefills{7};
 // Keys are stamped as they move, so that a rescue can tell their latest copy (group/move_clock.h).
 inline constexpr FeatureLevel kMoveClocks{8};
-
-// The directory remembers the drained servers that it no longer lists.
-inline constexpr FeatureLevel kRememberedDrains{7};
-
-// A group may have five replicas.
-inline constexpr FeatureLevel kFiveReplicas{6};
-
-// A group that owns no keys may be retired.
-inline constexpr FeatureLevel kRetiredGroups{6};
 
 }  // namespace roamtree

@@ -50,12 +50,6 @@ std::string write_instant(CaptureRunner& runner, const KeyRange& range, ByteSink
   }
 }
 
-void require_instants(const CaptureRunner& runner) {
-  if (runner.is_supported()) return;
-  throw Failure(Outcome::kRefused,
-                "The cluster has no instants below feature level 6; finish its upgrade first.");
-}
-
 }  // namespace
 
 KeyRange BackupRequest::range() const {
@@ -82,33 +76,25 @@ void back_up(const ClientOptions& options, const NewBackupRequest& request) {
   const auto file = is_to_file ? std::make_unique<DraftFile>(request.path) : nullptr;
   if (is_to_file) file->require_no_rival();
   CaptureRunner runner(options);
-  if (request.follow) {
-    require_instants(runner);
-    return follow_into_folder(runner, request);
-  }
+  if (request.follow) return follow_into_folder(runner, request);
   const auto sink = [&](std::string_view bytes) { is_to_file ? file->write(bytes) : print(bytes); };
-  const bool is_plain = request.plain_scan || !runner.is_supported();
   // A plain scan promises no instant, so it may be asked for if it replaces nothing.
   std::optional<RestoreGuard> guard;
   if (!request.plain_scan || (is_to_file && std::filesystem::is_regular_file(request.path))) {
     guard.emplace(runner.client(), range, RestoreGuard::Against::kEveryRestore);
   }
-  const std::string summary = is_plain ? write_plain_scan(runner.client(), range, sink)
-                                       : write_instant(runner, range, sink);
+  const std::string summary = request.plain_scan ? write_plain_scan(runner.client(), range, sink)
+                                                 : write_instant(runner, range, sink);
   if (guard) guard->check();
   is_to_file ? file->commit() : flush_output();
   // Not on standard output, which the path may lead to.
   if (is_to_file) print_aside(summary);
-  if (is_plain && !request.plain_scan) {
-    print_aside("The backup is of no one instant, since the cluster is below feature level 6.\n");
-  }
 }
 
 void dump_one_instant(const ClientOptions& options, const KeyRange& range) {
   std::fstream spool = open_spool();
   {
     CaptureRunner runner(options);
-    require_instants(runner);
     RestoreGuard guard(runner.client(), range, RestoreGuard::Against::kEveryRestore);
     write_instant(runner, range, [&](std::string_view bytes) { spool << bytes; });
     guard.check();

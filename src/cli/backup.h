@@ -27,8 +27,8 @@ struct BackupRequest {
 };
 
 struct NewBackupRequest : BackupRequest {
-  // It needs no group outside its range, and earlier releases can restore it. It is off because it
-  // is of no one instant. Turn it on to go back to such a release (the same journal entry).
+  // It needs no group outside its range. It is off because it is of no one instant. Turn it on
+  // while another group is down (the same journal entry).
   bool plain_scan = false;
   // For how long a folder's instants are kept. Empty for ever.
   std::optional<Duration> keep;

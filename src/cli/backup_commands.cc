@@ -33,7 +33,7 @@ void add_backup(CLI::App& app, ClusterFlags& cluster) {
       ->needs(follow);
   command
       .add_flag("--plain-scan", request->plain_scan,
-                "Copy each row as it is when read, in a file that earlier releases can restore")
+                "Copy each row as it is when read, which needs only the groups of the range")
       ->excludes(follow);
 }
 

@@ -28,10 +28,6 @@ CaptureRunner::CaptureRunner(ClientOptions options)
   if (!ping.ok()) throw Failure(ping.outcome, ping.message);
 }
 
-bool CaptureRunner::is_supported() const {
-  return FeatureLevel{engine_->directory().get().feature_level()} >= std::max(kMarks, kStreams);
-}
-
 pb::BackupHeader CaptureRunner::new_header(const KeyRange& range) const {
   pb::BackupHeader header;
   header.set_cluster(cluster());

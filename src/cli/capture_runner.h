@@ -16,8 +16,6 @@ class CaptureRunner {
   explicit CaptureRunner(ClientOptions options);
 
   Client& client() { return client_; }
-  // Whether the cluster's feature level allows a capture.
-  bool is_supported() const;
   Duration timeout() const { return timeout_; }
   // A header for the first instant of a new series.
   pb::BackupHeader new_header(const KeyRange& range) const;

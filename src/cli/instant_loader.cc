@@ -27,29 +27,6 @@ uint64_t erase_others(Client& client, const KeyRange& range, CheckedBackup& back
   }
 }
 
-// Below the level kCarefulLoads, every load overwrites.
-Stored insert_each(Client& client, const RowSource& next_row) {
-  ProgressLine progress;
-  Stored stored;
-  while (const std::optional<Row> row = next_row()) {
-    WriteOptions options;
-    if (row->expires_at) {
-      const auto left = std::chrono::ceil<std::chrono::milliseconds>(*row->expires_at -
-                                                                     net::SystemClock().wall());
-      if (left <= 0ms) {
-        stored.ended_rows++;
-        continue;
-      }
-      options.ttl = left;
-    }
-    const Result result = client.insert(row->key, row->value, options);
-    if (!result.ok() && result.outcome != Outcome::kNo) throw interrupted(result.message);
-    (result.ok() || result.value == row->value ? stored.rows : stored.kept_keys)++;
-    progress.show(fmt::format("Stored {} rows", stored.rows));
-  }
-  return stored;
-}
-
 }  // namespace
 
 std::string load_instant(JobOwner& owner, CheckedBackup& backup, const KeyRanges& done) {
@@ -65,15 +42,7 @@ std::string load_instant(JobOwner& owner, CheckedBackup& backup, const KeyRanges
   };
   Stored stored;
   try {
-    if (replaces) {
-      stored = store_rows(client, next_row, LoadMode::kOverwrite);
-    } else if (owner.level() < kCarefulLoads) {
-      stored = insert_each(client, next_row);
-    } else {
-      stored = store_rows(
-          client, next_row,
-          owner.level() < kRestoreJobs ? LoadMode::kIfAbsent : LoadMode::kIfAbsentAndNoted);
-    }
+    stored = store_rows(client, next_row, replaces ? LoadMode::kOverwrite : LoadMode::kIfAbsent);
   } catch (const Failure& failure) {
     if (erased == 0 || failure.exit_code == static_cast<int>(Outcome::kUnknown)) throw;
     throw interrupted(failure.what());

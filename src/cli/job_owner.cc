@@ -10,13 +10,11 @@
 #include "cli/terminal.h"
 #include "client/engine.h"
 #include "client/request_dates.h"
-#include "group/restore_record.h"
 
 namespace roamtree::cli {
 namespace {
 
-// A raise is repeated if a job on other keys has just ended, or if the client has yet to hear of
-// group 0's feature level.
+// A raise is repeated if a job on other keys has just ended.
 constexpr int kMostRaises = 100;
 constexpr Duration kPauseBetweenRaises = 50ms;
 // The command is about to exit, most likely because the cluster does not answer.
@@ -40,11 +38,6 @@ Failure superseded() {
       "so see `roamtree status`.");
 }
 
-pb::RestoreJob old_standby_in(const pb::RestoreRecord& record) {
-  const pb::RestoreJob* standby = backup::exclusive_job_in(record);
-  return standby != nullptr ? group::as_of_level_6(*standby) : pb::RestoreJob();
-}
-
 }  // namespace
 
 Failure interrupted(std::string_view cause) {
@@ -63,27 +56,15 @@ JobOwner::JobOwner(Client& client) : client_(client) {
   value_of(client.ping());
   on_engine(client, [this](client::Engine& engine) {
     cluster_ = engine.directory().get().cluster();
-    level_ = FeatureLevel{engine.directory().get().feature_level()};
     era_at_start_ = engine.era();
     may_write_ = engine.settings().may_write;
     timeout_ = engine.settings().options.timeout;
   });
-  if (level_ < kMarks) return;
-  // Group 0 logs a level a moment after the directory has it.
-  const auto give_up_at = std::chrono::steady_clock::now() + timeout_;
-  pb::MarkRecord found = ask_group_0({}, timeout_);
-  for (; level_ >= kRestoreJobs && !found.has_restores(); found = ask_group_0({}, timeout_)) {
-    if (std::chrono::steady_clock::now() >= give_up_at) {
-      throw Failure(Outcome::kRefused, "Group 0 has yet to finish its upgrade; try again.");
-    }
-    std::this_thread::sleep_for(kPauseBetweenRaises);
+  const pb::MarkRecord found = ask_group_0({}, timeout_);
+  if (!found.has_restores()) {
+    throw Failure(Outcome::kRefused, "Group 0 has yet to finish its upgrade; try again.");
   }
-  if (found.has_restores()) level_ = std::max(level_, kRestoreJobs);
-  record_ = found.has_restores() ? found.restores() : group::restores_in(found);
-}
-
-bool JobOwner::is_outdated() {
-  return level_ < kRestoreJobs && ask_group_0({}, timeout_).has_restores();
+  record_ = found.restores();
 }
 
 void JobOwner::read_record() { try_change(record_, timeout_); }
@@ -110,26 +91,10 @@ pb::MarkRecord JobOwner::ask_group_0(const pb::RestoreChange& change, Duration t
 }
 
 void JobOwner::try_change(const pb::RestoreRecord& wanted, Duration timeout) {
-  if (level_ < kRestoreJobs) return try_change_standby(wanted);
   pb::RestoreChange change;
   *change.mutable_from() = record_;
   *change.mutable_to() = wanted;
   record_ = ask_group_0(change, timeout).restores();
-}
-
-// The rest of the record is known to this process alone.
-void JobOwner::try_change_standby(const pb::RestoreRecord& wanted) {
-  pb::StandbyChange change;
-  *change.mutable_from() = old_standby_in(record_);
-  *change.mutable_to() = old_standby_in(wanted);
-  const auto send = [&](client::Engine& engine, auto done) {
-    engine.change_standby(change, std::move(done));
-  };
-  const std::string standby =
-      level_ < kMarks ? "" : value_of(RequestDates::on_engine(client_, send));
-  pb::MarkRecord found;
-  found.mutable_standby()->ParseFromString(standby);
-  record_ = standby == serialize(change.to()) ? wanted : group::restores_in(found);
 }
 
 bool JobOwner::try_claim(const backup::RestorePlan& plan) {
@@ -137,32 +102,10 @@ bool JobOwner::try_claim(const backup::RestorePlan& plan) {
     throw bad_input("These credentials are read-only; use some with the role read-write.");
   }
   job_ = plan.job;
-  pb::RestoreRecord wanted = plan.record;
-  if (level_ < kRestoreJobs && !plan.is_refusal()) {
-    if (job_.is_exclusive() && job_.phase() == pb::RestoreJob::RESTORING) {
-      if (!try_end_old_standby(job_.fence())) return false;
-      job_.set_is_exclusive(false);
-    }
-    job_.clear_id();
-    wanted = backup::with_job(wanted, job_.fence(), job_);
-  }
-  try_change(wanted, timeout_);
+  try_change(plan.record, timeout_);
   if (plan.is_refusal() || backup::job_of(record_, job_.fence()) == nullptr) return false;
-  use_fence(level_ >= kRestoreJobs || job_.is_exclusive() ? job_.fence() : 0);
+  use_fence(job_.fence());
   return true;
-}
-
-// Below the level kRestoreJobs, a feeder would take any job in the record for its own.
-bool JobOwner::try_end_old_standby(uint64_t fence) {
-  pb::RestoreJob standby = *backup::exclusive_job_in(record_);
-  const uint64_t old_fence = standby.fence();
-  standby.set_fence(fence);
-  try_change_standby(backup::with_job(record_, old_fence, standby));
-  if (backup::job_of(record_, fence) == nullptr) return false;
-  use_fence(fence);
-  value_of(RequestDates::bar(client_, ""));
-  try_change_standby({});
-  return record_.jobs().empty();
 }
 
 void JobOwner::use_fence(uint64_t fence) {
@@ -170,11 +113,7 @@ void JobOwner::use_fence(uint64_t fence) {
 }
 
 Result JobOwner::bar(pb::DateSet dates, bool releases) {
-  if (level_ >= kCarefulLoads) {
-    *dates.mutable_restore() = backup::bar_of(job_, releases);
-  } else if (dates.intervals().empty()) {
-    return {.outcome = Outcome::kDone};
-  }
+  *dates.mutable_restore() = backup::bar_of(job_, releases);
   return RequestDates::bar(client_, serialize(dates));
 }
 
@@ -193,7 +132,6 @@ Result JobOwner::try_raise(const pb::DateSet& dates) {
 }
 
 void JobOwner::discard_writes() {
-  if (level_ < kRestoreJobs) return;
   pb::DateSet own_dates;
   own_dates.set_bar_kind(pb::DateSet::DISCARDED);
   const Result told = bar(own_dates, /*releases=*/false);
@@ -202,15 +140,11 @@ void JobOwner::discard_writes() {
 
 void JobOwner::raise(const pb::DateSet& dates) {
   Result raised = try_raise(dates);
-  for (int raises = 1; raises < kMostRaises && level_ >= kRestoreJobs; raises++) {
+  for (int raises = 1; raises < kMostRaises; raises++) {
     if (raised.outcome != Outcome::kBadInput && raised.outcome != Outcome::kNo) break;
     std::this_thread::sleep_for(kPauseBetweenRaises);
     take_higher_fence();
     raised = try_raise(dates);
-  }
-  // Below that level the groups would list a standby as an unfinished restore.
-  if (raised.ok() && level_ < kRestoreJobs && job_.is_exclusive()) {
-    raised = bar({}, /*releases=*/true);
   }
   if (raised.ok()) return;
   if (raised.outcome == Outcome::kBadInput) throw superseded();
@@ -254,26 +188,20 @@ void JobOwner::update(const pb::RestoreJob& job) {
 }
 
 void JobOwner::end() {
-  if (level_ >= kRestoreJobs) {
-    pb::RestoreJob ending = job_;
-    ending.set_phase(pb::RestoreJob::ENDING);
-    try {
-      update(ending);
-      value_of(bar({}, /*releases=*/true));
-    } catch (const Failure& failure) {
-      throw interrupted(failure.what());
-    }
+  pb::RestoreJob ending = job_;
+  ending.set_phase(pb::RestoreJob::ENDING);
+  try {
+    update(ending);
+    value_of(bar({}, /*releases=*/true));
+  } catch (const Failure& failure) {
+    throw interrupted(failure.what());
   }
   // A repeat would be refused if the rest took effect, so a doubt about it is no failure.
   try {
-    if (level_ < kRestoreJobs && !job_.is_exclusive()) value_of(bar({}, /*releases=*/true));
     record_end();
   } catch (const Failure&) {
-    if (level_ < kRestoreJobs && job_.is_exclusive()) throw;
     print_aside("The restore is complete, though the cluster may still list it.\n");
-    return;
   }
-  if (level_ < kRestoreJobs && job_.is_exclusive() && !record_.jobs().empty()) throw superseded();
 }
 
 void JobOwner::give_up(const backup::RestorePlan& plan) {
@@ -290,7 +218,6 @@ void JobOwner::record_end() {
 }
 
 void JobOwner::require_job() {
-  if (level_ < kRestoreJobs) return;
   try {
     try_change(record_, std::min(timeout_, kPatienceAfterFailure));
   } catch (const Failure&) {

@@ -9,7 +9,6 @@
 
 #include "backup/restore_jobs.h"
 #include "base/clock.h"
-#include "base/features.h"
 #include "cli/failure.h"
 #include "proto/marks.pb.h"
 #include "roamtree/client.h"
@@ -29,11 +28,7 @@ class JobOwner {
   Client& client() const { return client_; }
   uint64_t cluster() const { return cluster_; }
   Era era_at_start() const { return era_at_start_; }
-  // The level by whose rules this process goes, however the cluster's rises meanwhile.
-  FeatureLevel level() const { return level_; }
-  // Whether it goes by older rules than it could.
-  bool is_outdated();
-  // As they were last seen. The time is zero below the level kRestoreJobs.
+  // As they were last seen.
   const pb::RestoreRecord& record() const { return record_; }
   uint64_t cluster_time_ms() const { return cluster_time_ms_; }
   void read_record();
@@ -63,8 +58,6 @@ class JobOwner {
   pb::MarkRecord ask_group_0(const pb::RestoreChange& change, Duration timeout);
   // Has no effect if the record has changed. Either way `record_` is then up to date.
   void try_change(const pb::RestoreRecord& wanted, Duration timeout);
-  void try_change_standby(const pb::RestoreRecord& wanted);
-  bool try_end_old_standby(uint64_t fence);
   void take_higher_fence();
   void record_end();
   void use_fence(uint64_t fence);
@@ -74,7 +67,6 @@ class JobOwner {
   Client& client_;
   uint64_t cluster_ = 0;
   Era era_at_start_{};
-  FeatureLevel level_{};
   bool may_write_ = false;
   Duration timeout_{};
   pb::RestoreRecord record_;

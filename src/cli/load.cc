@@ -45,9 +45,7 @@ class Pipeline {
     in_flight_.push_back(std::move(batch));
     const auto done = [promise](Result result) { promise->set_value(std::move(result)); };
     if (mode_ == LoadMode::kOverwrite) return client_.load(std::move(rows), {}, done);
-    RequestDates::load_absent(client_, std::move(rows),
-                              mode_ == LoadMode::kIfAbsent ? std::nullopt : std::optional(next_key),
-                              done);
+    RequestDates::load_absent(client_, std::move(rows), next_key, done);
   }
 
   void finish() {

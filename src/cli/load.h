@@ -31,10 +31,9 @@ struct Stored {
 
 enum class LoadMode {
   kOverwrite,
-  // A key that holds something keeps it.
+  // A key that holds something keeps it. The groups note which keys are done
+  // (group/restore_fences.h), so the rows must be in order.
   kIfAbsent,
-  // The groups also note which keys are done (group/restore_fences.h). The rows must be in order.
-  kIfAbsentAndNoted,
 };
 
 // No key may come twice. `client` must have its own thread.

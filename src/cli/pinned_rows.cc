@@ -6,7 +6,6 @@
 namespace roamtree::cli {
 
 std::set<uint64_t> find_rescued_commits(const JobOwner& cluster) {
-  if (cluster.level() < kOrphanRefills) return {};
   const Result result =
       RequestDates::on_engine(cluster.client(), [](client::Engine& engine, Client::Callback done) {
         engine.find_rescued_commits(std::move(done));

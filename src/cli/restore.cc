@@ -187,10 +187,6 @@ class Restore {
       wish_.job.set_time_ms(folder.time_of(wish_.job.next_number()));
     }
     if (!is_for_standby(request_)) return;
-    if (owner_.level() < kMarks) {
-      throw Failure(Outcome::kRefused,
-                    "A standby needs feature level 6; finish its upgrade first.");
-    }
     if (owner_.cluster() == wish_.job.cluster()) {
       throw bad_input(
           "A cluster cannot be its own standby; give --cluster the standby's addresses.");
@@ -466,10 +462,7 @@ void restore(Client& client, const RestoreRequest& request) {
     wait_for_an_instant(request.path);
     catch_stop_requests();
   }
-  // A feeder begins anew when its cluster has been upgraded.
-  do {
-    Restore(request, JobOwner(client), nullptr).run();
-  } while (request.follow && !is_stop_requested);
+  Restore(request, JobOwner(client), nullptr).run();
 }
 
 }  // namespace roamtree::cli

@@ -24,16 +24,16 @@ RestoreGuard::RestoreGuard(JobOwner cluster, KeyRange range, Against against)
       range_(std::move(range)),
       against_(against),
       fence_at_start_(record_.last_fence()) {
-  judge(cluster.level());
+  judge();
 }
 
 void RestoreGuard::check() {
   const JobOwner cluster(client_);
   record_ = cluster.record();
-  judge(cluster.level());
+  judge();
 }
 
-void RestoreGuard::judge(FeatureLevel level) const {
+void RestoreGuard::judge() const {
   const auto counts = [&](const pb::RestoreJob& job) {
     return range_.overlaps(backup::keys_of(job)) &&
            (job.is_exclusive() || against_ == Against::kEveryRestore);
@@ -56,8 +56,8 @@ void RestoreGuard::judge(FeatureLevel level) const {
       throw bad_input("Some keys were restored during this backup; run it again.");
     }
   }
-  if (against_ != Against::kEveryRestore || level < kRestoreJobs) return;
-  // Only the groups know of a restore that was begun before the upgrade to that level.
+  if (against_ != Against::kEveryRestore) return;
+  // Only the groups know of a restore that was begun before the upgrade to kRestoreJobs.
   const pb::DateSet answer = ask_for_dates(client_, range_);
   for (const pb::Restore& listed : answer.unfinished().restores()) {
     for (const KeyRange& keys : backup::keys_left_to(listed, record_)) {

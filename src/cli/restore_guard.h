@@ -25,7 +25,7 @@ class RestoreGuard {
 
  private:
   RestoreGuard(JobOwner cluster, KeyRange range, Against against);
-  void judge(FeatureLevel level) const;
+  void judge() const;
 
   Client& client_;
   pb::RestoreRecord record_;

@@ -22,7 +22,7 @@ inline constexpr std::string_view kHowToBeginAgain =
 
 // Raises the fence of a process that finds the first instant stored.
 void fence_standby(JobOwner& owner, const BackupFolder& folder);
-// Applies each new instant until SIGTERM or SIGINT, or until the owner is outdated.
+// Applies each new instant until SIGTERM or SIGINT.
 void feed_standby(JobOwner& owner, const std::string& folder);
 // Returns the time of the instant that a takeover would reach. Throws a Failure if it would fail.
 uint64_t check_takeover(pb::RestoreJob standby, const BackupFolder& folder);

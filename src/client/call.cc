@@ -245,13 +245,13 @@ class LoadCall final : public BulkWriteCall {
 
   bool is_empty() const override { return rows_.empty(); }
 
-  void drop_ended_rows(WallTime now, bool can_homes_skip) override {
+  void drop_ended_rows(WallTime now) override {
     const auto has_ended = [&](const Row& row) { return row.expires_at && *row.expires_at <= now; };
     size_t kept = 0;
     for (Row& row : rows_) {
       const bool is_repeat = kept > 0 && rows_[kept - 1].key == row.key;
       // If both rows of a key seem to have ended, its home judges the later. Its time may differ.
-      if (has_ended(row) && (is_repeat ? !has_ended(rows_[kept - 1]) : !can_homes_skip)) {
+      if (has_ended(row) && is_repeat && !has_ended(rows_[kept - 1])) {
         result_.ended_rows++;
       } else {
         std::swap(rows_[is_repeat ? kept - 1 : kept++], row);

@@ -48,9 +48,8 @@ class Call {
   // is true it ends in kNo instead, and its caller does without it.
   virtual bool is_optional() const { return false; }
   // Called before a load begins. Of its rows with one key, it keeps the last that has not ended.
-  // Other rows that have ended are left to the homes, which know the time exactly, unless those are
-  // below kCarefulLoads and would let such a row erase its key.
-  virtual void drop_ended_rows(WallTime /*now*/, bool /*can_homes_skip*/) {}
+  // Other rows that have ended are left to the homes, which know the time exactly.
+  virtual void drop_ended_rows(WallTime /*now*/) {}
   // True for a write whose caller has asked the engine to make its RequestId.
   virtual bool wants_request_id() const { return false; }
   virtual void set_request_id(const RequestId& /*id*/) {}

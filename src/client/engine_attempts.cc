@@ -83,10 +83,7 @@ void Engine::launch(PendingCall& pending) {
                     prefixes->explain_refusal("write '" + escape(key) + "'"));
     }
   }
-  if (directory_.known()) {
-    pending.call->drop_ended_rows(discovery_.cluster_time(),
-                                  directory_.get().feature_level() >= raw(kCarefulLoads));
-  }
+  if (directory_.known()) pending.call->drop_ended_rows(discovery_.cluster_time());
   if (pending.call->is_empty()) return finish(pending, Outcome::kDone, "");
   if (!directory_.known()) {
     if (!discovery_.finds_two_clusters())
@@ -95,9 +92,7 @@ void Engine::launch(PendingCall& pending) {
   }
   discovery_.keep_fresh();
   pending.name_by(drawn_);
-  if (directory_.get().feature_level() >= raw(kNonces)) {
-    pending.nonce = std::max<uint64_t>(drawn_ + pending.serial, 1);
-  }
+  pending.nonce = std::max<uint64_t>(drawn_ + pending.serial, 1);
   begin_request(pending);
 }
 

@@ -11,7 +11,7 @@ TEST(LoadCall, OfTwoRowsOfAKeyThatSeemToHaveEndedSendsTheLater) {
   const WallTime end = from_unix_ms(1000);
   const auto call = load_call({{"seat", "earlier", end}, {"seat", "later", end}},
                               /*chunk_bytes=*/1000, /*if_absent=*/false, nullptr);
-  call->drop_ended_rows(end + 1h, /*can_homes_skip=*/true);
+  call->drop_ended_rows(end + 1h);
   pb::Continuation continuation;
   call->describe(continuation);
   tree::RowReader rows(continuation.write().value());

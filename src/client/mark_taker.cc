@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "base/serialize.h"
-#include "base/watch_nonce.h"
 
 namespace roamtree::client {
 namespace {
@@ -29,11 +28,8 @@ std::function<void(std::string)> failure_of_change(Client::Callback done, bool c
 
 }  // namespace
 
-MarkTaker::Call& MarkTaker::ask_about(MarkId earlier, Duration timeout, MarkUse use) {
-  const uint64_t random = random_.nonzero();
-  const uint64_t nonce = use == MarkUse::kWatch ? as_watch_nonce(random) : random;
-  Call& call = calls_[nonce] = {.deadline = clock_.now() + timeout};
-  // A server below kMarkHistory would close the link.
+MarkTaker::Call& MarkTaker::ask_about(MarkId earlier, Duration timeout) {
+  Call& call = calls_[random_.nonzero()] = {.deadline = clock_.now() + timeout};
   if (earlier.run == 0) return call;
   call.query.mutable_earlier()->set_number(earlier.number);
   call.query.mutable_earlier()->set_run(earlier.run);
@@ -41,7 +37,7 @@ MarkTaker::Call& MarkTaker::ask_about(MarkId earlier, Duration timeout, MarkUse 
 }
 
 void MarkTaker::take(Duration timeout, Callback done, MarkId earlier, MarkUse use) {
-  Call& call = ask_about(earlier, timeout, use);
+  Call& call = ask_about(earlier, timeout);
   call.query.set_is_for_watch(use == MarkUse::kWatch);
   call.take = [done, earlier](const pb::MarkAnswer& answer, pb::MarkQuery& query) {
     const pb::MarkRecord& record = answer.record();
@@ -68,19 +64,6 @@ void MarkTaker::confirm(MarkId mark, Duration timeout, std::function<void(std::s
     return true;
   };
   call.fail = std::move(done);
-}
-
-void MarkTaker::change_standby(pb::StandbyChange change, Duration timeout, Client::Callback done) {
-  Call& call = calls_[random_.nonzero()] = {.deadline = clock_.now() + timeout};
-  const bool changes = serialize(change.from()) != serialize(change.to());
-  if (changes) *call.query.mutable_standby_change() = std::move(change);
-  call.take = [done, changes](const pb::MarkAnswer& answer, const pb::MarkQuery& query) {
-    const std::string found = serialize(answer.record().standby());
-    if (changes && found == serialize(query.standby_change().from())) return false;
-    done({.outcome = Outcome::kDone, .value = found.empty() ? std::nullopt : std::optional(found)});
-    return true;
-  };
-  call.fail = failure_of_change(std::move(done), changes);
 }
 
 void MarkTaker::change_restores(pb::RestoreChange change, Duration timeout, Client::Callback done) {
@@ -142,14 +125,6 @@ Instant MarkTaker::turn() {
 }
 
 void MarkTaker::send(uint64_t nonce, Call& call) {
-  // An older server would close the link.
-  if (FeatureLevel{directory_.get().feature_level()} < kMarks) return;
-  if (FeatureLevel{directory_.get().feature_level()} < kMarkHistory) {
-    call.query.clear_is_for_watch();
-  } else if (call.query.has_wanted_after()) {
-    // Even an empty one spares the call the wait of home/marks/older_mark_calls.h.
-    call.query.mutable_earlier();
-  }
   call.query.set_nonce(nonce);
   const bool asks_all = std::exchange(call.is_unanswered, true) || home_ == kNobody;
   for (const PeerId server : asks_all ? directory_.members_of(kTopGroup) : std::vector{home_}) {
@@ -159,9 +134,6 @@ void MarkTaker::send(uint64_t nonce, Call& call) {
 
 std::string MarkTaker::problem_of(const Call& call) const {
   if (!directory_.known()) return "No server answered.";
-  if (FeatureLevel{directory_.get().feature_level()} < kMarks) {
-    return "Some servers have yet to be upgraded.";
-  }
   if (call.lagging_groups.empty()) return "Group 0 did not answer in time.";
   return fmt::format("These groups did not answer in time: {}.",
                      fmt::join(call.lagging_groups, ", "));

@@ -49,12 +49,9 @@ class MarkTaker {
   // Checks that the cluster has not gone back to before the mark. Gives a sentence on why that
   // could not be shown, or "".
   void confirm(MarkId mark, Duration timeout, std::function<void(std::string problem)> done);
-  // Makes the change, unless it is empty or does not apply. The result's value is then the bytes of
-  // the cluster's pb::Standby, if it is one.
-  void change_standby(pb::StandbyChange change, Duration timeout, Client::Callback done);
-  // Likewise, but the value is the whole pb::MarkRecord. A change needs the level kRestoreJobs.
+  // Makes the change, unless it is empty or does not apply. The value is the whole pb::MarkRecord.
   void change_restores(pb::RestoreChange change, Duration timeout, Client::Callback done);
-  // The value is the pb::MarkRecord, with its `rescued_commits`. It needs the level kOrphanRefills.
+  // The value is the pb::MarkRecord, with its `rescued_commits`.
   void find_rescued_commits(Duration timeout, Client::Callback done);
 
   void receive(PeerId from, const pb::MarkAnswer& answer);
@@ -72,7 +69,7 @@ class MarkTaker {
     std::vector<uint32_t> lagging_groups;
   };
 
-  Call& ask_about(MarkId earlier, Duration timeout, MarkUse use = MarkUse::kBackup);
+  Call& ask_about(MarkId earlier, Duration timeout);
   void send(uint64_t nonce, Call& call);
   std::string problem_of(const Call& call) const;
 

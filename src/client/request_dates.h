@@ -2,7 +2,6 @@
 // that no retry runs again there (group/group_time.h). They are not part of the public interface.
 //
 // Dates are the bytes of a pb::DateSet. The first two calls block, and visit every branch in turn.
-// A bar that names a restore ends in kNo below the feature level kCarefulLoads.
 #pragma once
 
 #include <string>
@@ -23,8 +22,8 @@ struct RequestDates {
   // After kDone, an ID of one of these dates is too old to run, unless it has a retry record.
   static Result bar(Client& client, std::string dates);
   // The load of a restore, which leaves present keys alone. The result's value is a decimal count
-  // of those that hold other values. It is refused below kCarefulLoads. With `next_key`, which is
-  // as in pb::Write, the groups can note which keys it has stored.
+  // of those that hold other values. With `next_key`, which is as in pb::Write, the groups can note
+  // which keys it has stored.
   static void load_absent(Client& client, std::vector<Row> rows,
                           std::optional<std::string> next_key, Client::Callback done);
   // Begins any other call of the client's engine, on that one's thread, and waits for its result.

@@ -300,13 +300,6 @@ pb::Verdict Founding::evaluate() const {
   if (const std::string founder = find_unvouched(); !founder.empty()) {
     return verdict(is_early ? pb::Verdict::PENDING : pb::Verdict::REFUSED, names_too_few(founder));
   }
-  for (const auto& [address, server] : poll_->free) {
-    if (poll_->replicas > balance::kUsualReplicas && server.feature_level() < raw(kFiveReplicas)) {
-      return verdict(pb::Verdict::REFUSED,
-                     fmt::format("Five replicas need feature level {}; upgrade {} first.",
-                                 raw(kFiveReplicas), address));
-    }
-  }
   return verdict(age < settings_.tick * kLeastTicks ? pb::Verdict::PENDING : pb::Verdict::DONE);
 }
 

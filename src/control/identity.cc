@@ -67,7 +67,7 @@ std::optional<pb::Directory> Identity::load() {
     fatal_error_ = status;
   } else if (identity && identity->has_directory()) {
     claimed_ = true;
-    may_lack_spare_ = identity->format() < format_for(kOldestFeatureLevel);
+    may_lack_spare_ = identity->format() < format_for(kSpareIdentity);
     restore(*identity);
     log_(*identity);
     return std::move(*identity->mutable_directory());

@@ -125,8 +125,7 @@ pb::Verdict PlannerRunner::drain(const std::string& address) {
 pb::Verdict PlannerRunner::set_replicas(int replicas) {
   const pb::Directory* logged = logged_directory();
   // A directory that is on its way may have another number.
-  if (logged == nullptr || host_.find(kTopGroup)->applied_index() < proposed_ ||
-      logged->feature_level() < raw(kFiveReplicas)) {
+  if (logged == nullptr || host_.find(kTopGroup)->applied_index() < proposed_) {
     return {};
   }
   return planner_->requests().set_replicas(replicas, *logged);

@@ -43,10 +43,9 @@
 // synchronised wall clocks settle it. They gain a small one with their ends unchanged
 // (hold_shift.h).
 //
-// 7. The upgrade from release 0.4.0 (home/older_homes.h). All this holds below the feature level
-//    kAnchoredTime too, but an older program may lead next, and it takes every offset as zero. So
-//    an offset above zero lapses once such a home may have led. No hold is dated before the time
-//    that it would go by, and the time is relabelled only to catch up with that, at once.
+// 7. Data from below the feature level kAnchoredTime. Its homes went by the bare steady clocks, so
+//    the group begins with offsets of zero (home/first_anchors.h), or with those that were stored
+//    beside such homes. One above zero has lapsed if such a home may have led since.
 //
 // What the time decides. A row is erased, by a logged command, once the group's time has reached
 // the row's expiry time. Every request ID holds the *date* on which it was made. The *horizon* is
@@ -116,8 +115,8 @@ class GroupTime {
     const bool is_unbroken = clock_leads_.has_unlowered() && term <= clock_leads_.term() + 1;
     return !timekeeping_ && is_unbroken ? &clock_leads_.unlowered() : timekeeping();
   }
-  // Whether every program that may lead the group goes by `timekeeping`.
-  bool binds_every_home() const { return timekeeping_.has_value(); }
+  // Whether `timekeeping` was logged at the level kAnchoredTime or above.
+  bool has_logged_timekeeping() const { return timekeeping_.has_value(); }
   void set_timekeeping(const pb::Timekeeping& timekeeping) { timekeeping_ = timekeeping; }
   void set_clock_leads(const pb::ClockLeads& leads) { clock_leads_ = leads; }
   // For a rescue, after which one member's vote would be a majority.

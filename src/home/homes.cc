@@ -8,7 +8,6 @@
 #include "base/probes.h"
 #include "home/eras.h"
 #include "home/move/retiring.h"
-#include "home/older_homes.h"
 #include "home/stream_memory.h"
 #include "home/stream_reading.h"
 
@@ -124,7 +123,6 @@ Instant Homes::turn() {
     tell_time_at_ = now + kTellTimeInterval;
     trim_streams(replicas_, settings_.max_stream_bytes);
     transport_.set_groups_offset(median_offset_ms(replicas_, transport_.self(), clock_.steady()));
-    transport_.hide_clock(may_mislead_older_homes(replicas_, transport_, clock_.steady()));
   }
   wait_budget_->retry_until = now + settings_.max_retry_time;
   Instant wake = election_queue_.retry([this](pb::Continuation& waiting) {

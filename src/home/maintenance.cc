@@ -35,9 +35,7 @@ std::optional<pb::Command> Maintenance::next() {
   pb::Command command;
   if (leadership_.group().level() < directory_.highest_level()) {
     command.set_feature_level(raw(directory_.highest_level()));
-    if (directory_.highest_level() >= kKeyedStreams) {
-      command.set_stream_secret(settings_.stream_secret());
-    }
+    command.set_stream_secret(settings_.stream_secret());
   } else if (!leadership_.group().has_begun()) {
     *command.mutable_begin() = config_;
   } else if (should_close(leadership_.group(), directory_.get())) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/probes.h"
-#include "home/older_homes.h"
 
 namespace roamtree::home {
 namespace {
@@ -46,10 +45,8 @@ HeardMembers MemberClocks::heard() const {
   const Instant since = std::max(term_began_at_, clock_.now() - kVoteLife);
   HeardMembers heard;
   for (const PeerId member : replica_.members()) {
-    std::optional<net::HeardClock> clock = transport_.clock_of(member);
+    const std::optional<net::HeardClock> clock = transport_.clock_of(member);
     if (!clock || clock->heard_at < since) continue;
-    // A clock of release 0.4.0 that has jumped beyond the group's time is as good as another clock.
-    if (clock->leapt_to_ms > group_.time().now_ms()) clock->stamp.id = clock->leapt_to_ms;
     heard.push_back({member, *clock});
   }
   return heard;
@@ -92,15 +89,6 @@ MemberClocks::Reading MemberClocks::read() const {
     reading.latest_ms = std::max(reading.latest_ms, as_time_ms(time_of(vote, now)));
   }
   reading.hold_start_ms = date_for_holds(votes, now);
-  if (reading.hold_start_ms && !group_.time().binds_every_home()) {
-    // The lead is blurred by the packets' delays, but no older home goes beyond every bare clock.
-    uint64_t limit_ms = *reading.hold_start_ms;
-    for (const auto& [id, clock] : members) {
-      limit_ms = std::max(limit_ms, as_time_ms(time_of({id, &clock, /*offset_ms=*/0}, now)));
-    }
-    const int64_t lead_ms = most_lead_of_older_homes(replica_.members().size(), members, votes);
-    reading.hold_start_ms = std::min(*reading.hold_start_ms + lead_ms, limit_ms);
-  }
   return reading;
 }
 

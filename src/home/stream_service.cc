@@ -158,7 +158,7 @@ Instant StreamService::turn(Instant now) {
   first_turn_at_ = std::min(first_turn_at_, now);
   is_new_ = now - first_turn_at_ < kTokenLife;
   if (wanted_.empty() && !stream_.has_subscriptions()) return waiting_since_ = kNever;
-  if (leadership_.group().level() < kStreams || !leadership_.has_applied(logged_at_) ||
+  if (leadership_.group().level() < kOldestFeatureLevel || !leadership_.has_applied(logged_at_) ||
       !leadership_.has_applied_earlier_terms()) {
     return kNever;
   }

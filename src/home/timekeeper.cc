@@ -9,8 +9,8 @@
 #include "base/probes.h"
 #include "base/serialize.h"
 #include "home/anchoring.h"
+#include "home/first_anchors.h"
 #include "home/group_state_machine.h"
-#include "home/older_homes.h"
 
 namespace roamtree::home {
 namespace {
@@ -101,18 +101,14 @@ void Timekeeper::look_at_clocks(Instant now, bool follows_at_once) {
   look_at_ = now + kLookInterval;
   const group::Group& group = leadership_.group();
   if (group.level() < kOldestFeatureLevel) return;
-  const bool is_upgrading = group.level() < kAnchoredTime;
   const raft::Membership& members = leadership_.replica().latest_membership();
   const pb::Timekeeping* logged = leadership_.clocks().timekeeping();
   pb::Timekeeping wanted = logged != nullptr ? *logged : pb::Timekeeping();
   HeardMembers heard = leadership_.clocks().heard();
-  if (logged == nullptr && group.time().now_ms() != 0) {
-    recall_older_clocks(heard);
+  if (logged == nullptr && group.time().now_ms() != 0)
     wanted = first_anchors(members.voters, heard);
-  }
   mend_anchors(heard, wanted, now);
   if (logged == nullptr && round_) return;
-  if (!group.time().binds_every_home()) make_up_round_trips({members, heard, &wanted}, wanted);
   const bool is_date_wanted = leadership_.is_date_wanted();
   if (!round_) leadership_.forget_wanted_date();
   const Votes votes(members, heard, &wanted);
@@ -121,27 +117,19 @@ void Timekeeper::look_at_clocks(Instant now, bool follows_at_once) {
   if (const std::optional<int64_t> lead_ms = votes.synchronised_lead_ms(); !lead_ms || !round_) {
     note_synchronised_lead(lead_ms, is_date_wanted, now >= small_rise_at_, wanted);
   }
-  int64_t by_ms = 0;
-  if (is_upgrading) {
-    by_ms = lag_behind_older_homes(votes, wanted);
-  } else {
-    by_ms = judge_wall_clocks(votes, wanted);
-    if (follows_at_once) by_ms = votes.plain_wall_lead_ms(settings_.least_relabelling);
-    if (by_ms > 0) {
-      // New anchors, and the votes of members that were paused, are behind the last stamp. That
-      // moves with them, and must not pass the wall clocks.
-      const int64_t voted_ms =
-          clock_.steady().ms + votes.reached_by_most(&Votes::Vote::least_ahead_ms);
-      by_ms -= std::clamp<int64_t>(leadership_.present_ms() - voted_ms, 0, by_ms);
-    }
+  int64_t by_ms = judge_wall_clocks(votes, wanted);
+  if (follows_at_once) by_ms = votes.plain_wall_lead_ms(settings_.least_relabelling);
+  if (by_ms > 0) {
+    // New anchors, and the votes of members that were paused, are behind the last stamp. That
+    // moves with them, and must not pass the wall clocks.
+    const int64_t voted_ms =
+        clock_.steady().ms + votes.reached_by_most(&Votes::Vote::least_ahead_ms);
+    by_ms -= std::clamp<int64_t>(leadership_.present_ms() - voted_ms, 0, by_ms);
   }
   if (by_ms != 0) relabel(by_ms, wanted);
-  if (is_upgrading) drop_overshoots(by_ms, wanted);
 
-  const bool binds_next_home =
-      logged != nullptr && logged == group.time().timekeeping_in(raw(leadership_.term()) + 1);
-  const bool is_logged = is_upgrading ? binds_next_home : group.time().binds_every_home();
-  if (!is_logged || by_ms != 0 || serialize(wanted) != serialize(*logged)) {
+  if (!group.time().has_logged_timekeeping() || by_ms != 0 ||
+      serialize(wanted) != serialize(*logged)) {
     if (!log_timekeeping(wanted, by_ms)) return;
     look_at_ = now;
     small_rise_at_ = now + kSmallRiseInterval;
@@ -159,18 +147,6 @@ void Timekeeper::look_at_clocks(Instant now, bool follows_at_once) {
     pb::Command command;
     command.mutable_purge();
     log(command);
-  }
-}
-
-// The last home has often just been stopped, to be upgraded. With its clock as it was last heard,
-// that is no outage, which would cost an idle group all the time since its last stamp.
-void Timekeeper::recall_older_clocks(HeardMembers& heard) const {
-  for (const PeerId voter : leadership_.replica().members()) {
-    const std::optional<net::HeardClock> clock = transport_.clock_of(voter);
-    if (clock && clock->stamp.id == 0 && clock->leapt_to_ms == 0 &&
-        std::ranges::count(heard, voter, &HeardMember::id) == 0) {
-      heard.push_back({voter, *clock});
-    }
   }
 }
 
@@ -276,17 +252,8 @@ int64_t Timekeeper::judge_wall_clocks(const Votes& votes, pb::Timekeeping& wante
 
 bool Timekeeper::log_timekeeping(const pb::Timekeeping& wanted, int64_t relabel_ms) {
   pb::Command command;
-  if (leadership_.group().level() >= kAnchoredTime) {
-    *command.mutable_keep_time()->mutable_timekeeping() = wanted;
-    command.mutable_keep_time()->set_relabel_ms(relabel_ms);
-    return log(command);
-  }
-  if (relabel_ms != 0) {
-    command.mutable_leap()->set_from_ms(leadership_.present_ms());
-    command.mutable_leap()->set_to_ms(leadership_.present_ms() + relabel_ms);
-    if (!log(command)) return false;
-  }
-  command = entry_for_older_replicas(wanted, leadership_.term());
+  *command.mutable_keep_time()->mutable_timekeeping() = wanted;
+  command.mutable_keep_time()->set_relabel_ms(relabel_ms);
   return log(command);
 }
 

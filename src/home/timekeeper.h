@@ -40,7 +40,6 @@ class Timekeeper {
   void look_at_clocks(Instant now, bool follows_at_once);
   bool keep_only_answers(const Round& round, HeardMembers& heard, Instant now) const;
   void mend_anchors(HeardMembers& heard, pb::Timekeeping& wanted, Instant now);
-  void recall_older_clocks(HeardMembers& heard) const;
   uint64_t first_time_ms(const SteadyTime& own) const;
   int64_t judge_wall_clocks(const Votes& votes, pb::Timekeeping& wanted) const;
   bool log_timekeeping(const pb::Timekeeping& wanted, int64_t relabel_ms);

@@ -81,7 +81,6 @@ pb::Packet* PacketOpener::open(LinkId from, std::string_view bytes, Instant now)
   }
   if (!address_.empty() && !peer.address.empty()) network_.favour(from);
   peer.packet_at = latest_packet_at_ = now;
-  if (packet.feature_level() != 0) peer.feature_level = FeatureLevel{packet.feature_level()};
   peer.unanswered_since = kNever;
   if ((packet.steady_ms() != 0 || address_.empty()) && !peer.address.empty()) {
     peer.clock.read_stamps(packet, *peer.packet_at, clock_);
@@ -97,11 +96,6 @@ pb::Packet* PacketOpener::open(LinkId from, std::string_view bytes, Instant now)
 const std::string& PacketOpener::dialled_address() const {
   const auto link = links_.find(incoming_from_);
   return address_of(link == links_.end() ? kNobody : link->second.dialled);
-}
-
-std::optional<FeatureLevel> PacketOpener::feature_level_of(PeerId server) const {
-  const auto found = peers_.find(server);
-  return found == peers_.end() ? std::nullopt : found->second->feature_level;
 }
 
 void PacketOpener::hear_signal(Peer& peer) {

@@ -39,8 +39,6 @@ class PacketOpener : public Peers {
   // From now on, packets from servers whose programs do not know this level are rejected.
   void require_feature_level(FeatureLevel level) { least_level_ = std::max(least_level_, level); }
   FeatureLevel required_feature_level() const { return least_level_; }
-  // The newest level that a server's program knows, by its last packet; empty if it has sent none.
-  std::optional<FeatureLevel> feature_level_of(PeerId server) const;
   // The latest era that this process knows to be established (home/eras.h). It learns from the
   // packets of its cluster's servers, and a server states it in its own.
   Era era() const { return Era{lineage_.era()}; }

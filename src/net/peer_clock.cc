@@ -70,7 +70,6 @@ void PeerClock::note_stamp(const pb::Packet& packet, Instant now, int64_t local_
   heard_->stamp = stamp;
   heard_->heard_at = now;
   heard_->least_ahead_ms = stamp.ms - local_ms - kRoundingMs;
-  heard_->leapt_to_ms = packet.leaps_ms().empty() ? 0 : std::ranges::max(packet.leaps_ms());
 }
 
 void PeerClock::add_echo(pb::Packet& packet, Instant now) const {

@@ -35,18 +35,11 @@ struct HeardClock {
   // How much longer that round trip seemed than one which ended before it began. The hearer's clock
   // may have skipped by as much.
   int64_t slowdown_ms = 0;
-  // From release 0.4.0 only: where the latest jump ahead that this clock tells of has ended.
-  uint64_t leapt_to_ms = 0;
 };
 
 class PeerClock {
  public:
   static void add_stamp(pb::Packet& packet, const SteadyTime& local);
-  // Release 0.4.0 does not count the clock of a server that says that it is starting.
-  static void hide_stamp(pb::Packet& packet, bool hides) {
-    constexpr uint32_t kStarting = 2;
-    packet.set_clock_standing(hides ? kStarting : 0);
-  }
   // Learns from a packet that came from the peer at `now`. `local` is this server's clock.
   void read_stamps(const pb::Packet& packet, Instant now, const Clock& local);
   // Echoes the peer's last stamp in a packet for it, if that stamp is recent.

@@ -97,7 +97,6 @@ class Peers {
     Instant dialled_at{};
     Instant redial_at{};
     std::optional<Instant> packet_at;
-    std::optional<FeatureLevel> feature_level;
     PeerClock clock;
     flow::Path path;
     Instant sent_at{};

@@ -72,9 +72,7 @@ bool Witnesses::is_own_witness(GroupId group) const {
 }
 
 Instant Witnesses::ask(Instant now) {
-  if (directory_.get().feature_level() >= raw(kWitnesses)) {
-    for (const auto& [group, home] : read_) choose_witnesses(group, home, now);
-  }
+  for (const auto& [group, home] : read_) choose_witnesses(group, home, now);
   read_.clear();
   last_read_ = {};
   questions_.send();

@@ -142,10 +142,9 @@ TEST_P(HoldsTogether, ThoughARivalHasTakenTheOneThatEnded) {
   }
 }
 
-// No steps can be run again at the level of release 0.7.0.
 class HoldsTogetherInAnUpgrade : public HoldsTogether {
  protected:
-  HoldsTogetherInAnUpgrade() : HoldsTogether(FeatureLevel{6}) {}
+  HoldsTogetherInAnUpgrade() : HoldsTogether(kOldestFeatureLevel) {}
 };
 INSTANTIATE_TEST_SUITE_P(ApartByMs, HoldsTogetherInAnUpgrade, testing::Values(25));
 

@@ -6,21 +6,12 @@
 #include "home/atomic/older_parts.h"
 
 namespace roamtree::home {
-namespace {
-
-bool is_shared(const pb::Write& resolve) {
-  pb::Resolution resolution;
-  return resolution.ParseFromString(resolve.coordination()) && !resolution.further().empty();
-}
-
-}  // namespace
 
 bool AtomicWrites::write(pb::Continuation& continuation, const group::OwnedBranch& owned,
                          Instant now) {
   const pb::Write& write = continuation.write();
   if (write.kind() == pb::Write::PREPARE) return prepare(continuation, owned, now);
   if (write.kind() == pb::Write::RESOLVE) {
-    if (leadership_.group().level() < kSharedResolutions && is_shared(write)) return false;
     // The holds that a pin would write have been shifted already, and must not be again.
     return !leadership_.is_shifting_holds() &&
            writer_.write(continuation, owned, now, write.coordination());
@@ -43,8 +34,7 @@ bool AtomicWrites::begin_or_log(pb::Continuation& continuation, const group::Own
     const HoldEnds::Doubt doubt = hold_ends_.doubt_about(continuation);
     if (doubt == HoldEnds::Doubt::kPassing) return false;
     if (doubt == HoldEnds::Doubt::kRecurring && coordinator_.would_run_steps(continuation)) {
-      return leadership_.group().level() >= kOneInstantForHolds &&
-             coordinator_.begin(continuation, owned, now);
+      return coordinator_.begin(continuation, owned, now);
     }
   }
   const uint64_t end_ms = hold_ends_.first_end_under(continuation, writer_.logged());
@@ -62,12 +52,10 @@ bool AtomicWrites::prepare(pb::Continuation& continuation, const group::OwnedBra
   const pb::Attempt* holder = prepare_.has_other_intents() ? &prepare_.attempt() : nullptr;
   const Reservations::Waiter waiter = gate_.identify(continuation, &prepare_.attempt());
   const bool is_second_run = prepare_.replaced_intent() != 0;
-  if (is_second_run && leadership_.group().level() < kOneInstantForHolds) return false;
   const PinGate::Passage passage =
       gate_.admit(continuation, waiter, holder, now, /*makes_pins=*/!is_second_run);
   if (passage == PinGate::Passage::kWait) return false;
-  if (passage == PinGate::Passage::kGiveWay ||
-      (!prepare_.compares_ends() && must_put_off_older_decider(continuation, leadership_))) {
+  if (passage == PinGate::Passage::kGiveWay) {
     pb::PartResult result;
     result.set_must_give_way(true);
     pb::Reply& reply = responder_.answer(leadership_, continuation, owned);

@@ -125,7 +125,7 @@ void Coordinator::prepare(Attempt& attempt, const Part& part) {
   coordination.set_replaced_intent(part.replaced_intent);
   coordination.set_as_of_ms(part.as_of_ms);
   coordination.set_compares_ends(true);
-  if (attempt.write.write().has_caller_id() && leadership_.group().level() >= kRestoreJobs) {
+  if (attempt.write.write().has_caller_id()) {
     coordination.set_date_ms(
         group::request_date_ms(group::LoggedWrite::of(attempt.write.key(), attempt.write.write())));
   }
@@ -228,18 +228,17 @@ std::optional<Instant> Coordinator::confirmed_now(Attempt& attempt) {
 
 bool Coordinator::pin_own_keys(Attempt& attempt) {
   const pb::Continuation& write = attempt.write;
-  bool can_pin = leadership_.group().level() >= kOneInstantForHolds;
-  if (can_pin && write.write().kind() == pb::Write::CLAIM) {
+  if (write.write().kind() == pb::Write::CLAIM) {
     if (writer_.awaits_ended_holds(write)) return false;
     group::VisitPlan plan = leadership_.group().plan_visit(
         group::LoggedWrite::of(write.key(), write.write()), leadership_.time_ms());
-    can_pin = plan.verdict == group::Verdict::kPassed && plan.result.has_claimed();
+    const bool can_pin = plan.verdict == group::Verdict::kPassed && plan.result.has_claimed();
     attempt.decision.mutable_run()->set_visit(serialize(plan.result));
     attempt.decision.mutable_run()->set_inserts(std::move(plan.inserts));
-  }
-  if (!can_pin) {
-    give_way(attempt);
-    return true;
+    if (!can_pin) {
+      give_way(attempt);
+      return true;
+    }
   }
   attempt.stage = Stage::kPinningOwnKeys;
   attempt.give_up_at = kNever;

@@ -9,9 +9,6 @@ namespace {
 
 // The parts of one attempt are run within this time of each other, unless a server stalls.
 constexpr uint64_t kAttemptMs = 250;
-// A part puts an attempt off only if it will then let it pass for about this long. That is several
-// times the delay, so that the other parts are likely to let it pass at the same time.
-constexpr uint64_t kCalmMs = 3000;
 
 bool ends_about(const pb::HoldEnd& hold, uint64_t now_ms) {
   return hold.end_ms() + kAttemptMs > now_ms && hold.end_ms() < now_ms + kAttemptMs;
@@ -61,23 +58,6 @@ uint64_t end_for_older_decider(const pb::Continuation& prepare, const pb::HoldsM
                          request.ParseFromString(prepare.write().coordination()) &&
                          !request.compares_ends();
   return is_needed ? last_ended(met).end_ms() : tree::kNoExpiry;
-}
-
-bool must_put_off_older_decider(const pb::Continuation& prepare, const Leadership& part) {
-  if (part.group().level() >= kOneInstantForHolds) return false;
-  const std::optional<pb::HoldsMet> met =
-      part.group().given_ends().met_by(walk::steps_of(prepare), part.time_ms());
-  const auto ends_now = [&](const pb::HoldEnd& hold) {
-    return ends_about(hold, part.present_ms());
-  };
-  const auto ends_next = [&](const pb::HoldEnd& hold) {
-    const uint64_t calm_from_ms = part.present_ms() + kAttemptMs;
-    return hold.end_ms() >= calm_from_ms && hold.end_ms() < calm_from_ms + kCalmMs;
-  };
-  if (!met) return true;
-  if (std::ranges::any_of(met->standing(), ends_next)) return false;
-  // If both are so, short holds may be following each other for ever.
-  return ends_now(last_ended(*met)) != std::ranges::any_of(met->standing(), ends_now);
 }
 
 }  // namespace roamtree::home

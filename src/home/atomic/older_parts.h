@@ -1,8 +1,7 @@
 // Keeps the second invariant of part_holds.h during an upgrade, as far as one side can.
 //
-// Homes of release 0.8.0 and earlier do not tell which holds their parts have met, and do not
-// compare them when they decide. Below the level kOneInstantForHolds they run no steps again
-// either. All of this takes the groups' times to agree.
+// Homes of release 0.8.0 do not tell which holds their parts have met, and do not
+// compare them when they decide. All of this takes the groups' times to agree.
 #pragma once
 
 #include <string_view>
@@ -20,9 +19,5 @@ pb::HoldsMet met_by_older_part(std::string_view steps, const pb::PartResult& res
 // that the steps rest on it, a home of release 0.8.0 has them run again.
 uint64_t end_for_older_decider(const pb::Continuation& prepare, const pb::HoldsMet& met,
                                const Leadership& part);
-
-// Whether the attempt of an older home must begin again, since that home would not notice that a
-// hold of this PREPARE ends about now.
-bool must_put_off_older_decider(const pb::Continuation& prepare, const Leadership& part);
 
 }  // namespace roamtree::home

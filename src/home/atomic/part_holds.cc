@@ -127,7 +127,6 @@ int64_t restate_times(const pb::Reply& answer, Duration round_trip, const Leader
   pb::StepResults& results = *result.mutable_results();
   std::ranges::for_each(*results.mutable_outputs(), restate);
   if (results.has_failure()) restate(*results.mutable_failure());
-  if (deciding.group().level() < kOneInstantForHolds) return 0;
 
   // As if the answer had taken no time. No start is then restated as later than it really is.
   const int64_t behind_ms = latest(own) - latest(answer);

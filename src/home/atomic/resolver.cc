@@ -80,7 +80,7 @@ void Resolver::commit(const pb::CommitRecord& record) {
     date_holds(record, intent, resolution);
     Remainder whole{attempt, resolution, intent.keys()};
     for (walk::StepReader steps(whole.keys); steps.next();) whole.steps++;
-    if (leadership_.group().level() < kSharedResolutions || whole.steps > kMostStepsOfASharer) {
+    if (whole.steps > kMostStepsOfASharer) {
       resolve_for_commit(std::move(whole));
       continue;
     }

@@ -49,7 +49,9 @@ MarkCoordinator::MarkCoordinator(Leadership& leadership, MoveChannel& channel,
       patience_(kLeastPatience) {}
 
 void MarkCoordinator::receive(PeerId client, const pb::MarkQuery& query) {
-  if (leadership_.group().level() < kMarks || kMostQueries.is_reached_by(queries_.size())) return;
+  if (leadership_.group().level() < kOldestFeatureLevel ||
+      kMostQueries.is_reached_by(queries_.size()))
+    return;
   queries_.push_back({client, query.nonce(), leadership_.take_read_ticket()});
   queries_.back().earlier = query.earlier();
   sum_of_nonces_ += query.nonce();
@@ -57,18 +59,10 @@ void MarkCoordinator::receive(PeerId client, const pb::MarkQuery& query) {
   queries_.back().is_about_marks =
       query.has_wanted_after() || query.has_earlier() || query.is_for_watch();
   const uint64_t latest = mark_ ? mark_->number : record().last_counted();
-  // Below kMarkHistory, new clients cannot be told from old ones, so they wait as well.
-  if (OlderMarkCalls::may_be_one(query)) {
-    queries_.back().last_too_early =
-        older_calls_.note_poll(query.nonce(), std::max(latest, record().last_begun()));
-  }
-  const uint64_t wanted_after = std::max(query.wanted_after(), queries_.back().last_too_early);
-  if (query.has_wanted_after() && wanted_after != UINT64_MAX) {
-    // A watch of 0.7.0 asks just as a backup of that release does. Neither counts, since a false
-    // alarm does less harm than a dead follower that nobody sees.
-    const bool is_for_backup = !query.is_for_watch() && !OlderMarkCalls::may_be_one(query);
-    is_awaited_by_backup_ |= is_for_backup && wanted_after >= record().last_counted();
-    is_wanted_ |= wanted_after >= latest;
+  if (query.has_wanted_after()) {
+    is_awaited_by_backup_ |=
+        !query.is_for_watch() && query.wanted_after() >= record().last_counted();
+    is_wanted_ |= query.wanted_after() >= latest;
   }
   if (query.has_standby_change() || query.has_restore_change()) change_restores(query);
 }
@@ -85,8 +79,8 @@ void MarkCoordinator::change_restores(const pb::MarkQuery& query) {
   } else {
     // The end of a rescue would drop the job, and leave its fences in the groups that had settled.
     const pb::RestoreChange& change = query.restore_change();
-    if (leadership_.group().level() < kRestoreJobs || leadership_.group().rescue().frozen() ||
-        !group::applies(change, record()) || change.ByteSizeLong() > kMostRestoreChangeBytes) {
+    if (leadership_.group().rescue().frozen() || !group::applies(change, record()) ||
+        change.ByteSizeLong() > kMostRestoreChangeBytes) {
       return;
     }
     command.mutable_mark()->set_kind(pb::MarkStep::CHANGE_RESTORES);
@@ -166,7 +160,6 @@ pb::MarkRecord MarkCoordinator::record_for(const Query& query) const {
   pb::MarkRecord told;
   if (query.is_about_marks) {
     told.set_last_begun(record().last_begun());
-    if (record().last_counted() <= query.last_too_early) return told;
     told.set_last_counted(record().last_counted());
     told.set_time_ms(record().time_ms());
     told.set_run(record().run());
@@ -176,10 +169,8 @@ pb::MarkRecord MarkCoordinator::record_for(const Query& query) const {
   if (query.wants_rescued_commits) {
     *told.mutable_rescued_commits() = leadership_.group().marks().rescued_commits();
   }
-  if (leadership_.group().level() >= kRestoreJobs) {
-    *told.mutable_restores() = group::restores_in(record());
-    told.set_answered_ms(leadership_.present_ms());
-  }
+  *told.mutable_restores() = group::restores_in(record());
+  told.set_answered_ms(leadership_.present_ms());
   return told;
 }
 
@@ -188,7 +179,6 @@ void MarkCoordinator::begin(Instant now) {
   if (!leadership_.is_followed(now) || leadership_.group().is_frozen()) return;
   const Era era{leadership_.group().rescue().era()};
   const uint64_t number = std::max({record().last_begun(), highest_heard_, first_of(era)}) + 1;
-  keeps_history_ = leadership_.group().level() >= kMarkHistory;
   if (const auto index = log(pb::MarkStep::BEGIN, {.number = number})) {
     mark_ = Mark{.number = number, .began_at = now, .logged_at = *index};
   }
@@ -217,8 +207,7 @@ bool MarkCoordinator::advance(Mark& mark, Instant now) {
       return true;
     case Stage::kCutting:
       // A machine that is restored with its memory draws the same random numbers again.
-      if (keeps_history_)
-        mark.run = (random_.next() + sum_of_nonces_ + (now - Instant{}) / 1ns) | 1;
+      mark.run = (random_.next() + sum_of_nonces_ + (now - Instant{}) / 1ns) | 1;
       if (const auto index = log(pb::MarkStep::END, mark)) {
         mark.logged_at = *index;
         mark.stage = Stage::kEnding;
@@ -247,7 +236,7 @@ void MarkCoordinator::enter(Mark& mark, Stage stage, Instant now) {
   }
   for (const pb::Directory::Group& listed : leadership_.group().directory().groups()) {
     const GroupId group{listed.id()};
-    if (group == kTopGroup || (keeps_history_ && !group::may_hold_keys(listed))) continue;
+    if (group == kTopGroup || !group::may_hold_keys(listed)) continue;
     if (stage == Stage::kArmingLaggards && !laggards_.contains(group)) continue;
     if (mark.asked.insert(group).second) mark.awaited.insert(group);
   }
@@ -294,7 +283,7 @@ std::optional<replica::LogIndex> MarkCoordinator::log(pb::MarkStep::Kind kind, c
     step.set_time_ms(mark.flipped_at_ms);
     step.set_run(mark.run);
     step.set_went_back(mark.went_back);
-    step.set_is_only_watched(mark.run != 0 && !is_awaited_by_backup_);
+    step.set_is_only_watched(!is_awaited_by_backup_);
     for (const GroupId group : mark.asked) step.add_groups(raw(group));
   }
   return leadership_.propose(command);

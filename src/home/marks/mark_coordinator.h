@@ -44,7 +44,6 @@
 
 #include "base/random.h"
 #include "home/leadership.h"
-#include "home/marks/older_mark_calls.h"
 #include "home/move/move_channel.h"
 
 namespace roamtree::home {
@@ -85,8 +84,6 @@ class MarkCoordinator {
     bool wants_rescued_commits = false;
     // Such queries are many, so their answers leave out the record of restores.
     bool is_about_marks = false;
-    // The answer tells of no mark up to this one.
-    uint64_t last_too_early = 0;
     // If a home has asked, and not a client.
     std::optional<std::pair<ReturnPath, pb::MarkMessage::StandbyQuestion>> from_home{};
   };
@@ -113,15 +110,12 @@ class MarkCoordinator {
 
   // They wait until a majority has confirmed that this is still the home.
   std::deque<Query> queries_;
-  OlderMarkCalls older_calls_;
   replica::LogIndex standby_changed_at_{};
   bool is_wanted_ = false;
   // Whether a backup has waited for a mark since the last one ended.
   bool is_awaited_by_backup_ = false;
   Instant next_at_{};
   std::optional<Mark> mark_;
-  // This home has begun a mark at kMarkHistory.
-  bool keeps_history_ = false;
   // Randomness from other machines, for the marks' runs.
   uint64_t sum_of_nonces_ = 0;
   // The groups that kept the last mark from counting.

@@ -13,7 +13,7 @@ constexpr int kQuestionsBeforeVoid = 4;
 }  // namespace
 
 void MarkGate::receive(const ReturnPath& path, const pb::MarkMessage& message) {
-  if (leadership_.group().level() < kMarks || !leadership_.has_applied_earlier_terms()) return;
+  if (!leadership_.has_applied_earlier_terms()) return;
   if (message.has_answer()) {
     hear(message.answer());
     if (message.answer().verdict() == pb::MarkMessage::Answer::FLIPPED) report_to_ = path;

@@ -1,5 +1,5 @@
-// Keeps other writes out of a standby whose feeder goes by the rules of feature level 6, as that
-// of release 0.7.0 does (backup/restore_jobs.h).
+// Keeps other writes out of a standby whose feeder went by the rules of feature level 6
+// (backup/restore_jobs.h). Stored data may hold one.
 //
 // Such a feeder raises a group's feeders' fence (group/restore_fences.h), but it tells the group
 // neither which keys are the standby's nor when a takeover has ended that. Only group 0 knows. So a

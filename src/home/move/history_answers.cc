@@ -20,15 +20,12 @@ const pb::HistoryAnswer::Replica* HistoryAnswers::replica_at(PeerId server, Grou
   return found == replicas.end() ? nullptr : &*found;
 }
 
-Coverage HistoryAnswers::coverage(const pb::Directory& directory, GroupId own, bool majority_counts,
-                                  const net::Transport& transport) const {
-  const auto is_older = [&](PeerId server) {
-    return transport.feature_level_of(server).value_or(kHistoryQuestions) < kHistoryQuestions;
-  };
+Coverage HistoryAnswers::coverage(const pb::Directory& directory, GroupId own,
+                                  bool majority_counts) const {
   Coverage coverage{.is_enough = directory.version() != 0};
   for (const pb::Directory::Server& listed : directory.servers()) {
     const PeerId server = server_id(listed.address());
-    if (has_all_from(server) || is_older(server)) continue;
+    if (has_all_from(server)) continue;
     coverage.unheard.push_back(server);
     coverage.is_enough &= majority_counts;
   }
@@ -45,12 +42,9 @@ Coverage HistoryAnswers::coverage(const pb::Directory& directory, GroupId own, b
       has_leader |= replica != nullptr && replica->leads();
       if (replica == nullptr && !has_all_from(server)) silent.push_back(server);
     }
-    const bool has_older = std::ranges::any_of(silent, is_older);
-    if (has_leader || silent.empty() || (has_older && told_by_leader_.contains(group))) continue;
+    if (has_leader || silent.empty()) continue;
     coverage.open.insert(servers.begin(), servers.end());
-    if (has_older) {
-      coverage.on_older_programs.push_back(group);
-    } else if (!majority_counts || !has_majority(listed, servers, silent.size())) {
+    if (!majority_counts || !has_majority(listed, servers, silent.size())) {
       coverage.is_enough = false;
       awaited.insert(silent.begin(), silent.end());
     }

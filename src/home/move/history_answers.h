@@ -7,16 +7,13 @@
 //     vouched for by a restart token or the operator.
 //
 // That wait is for every listed server, since the directory may be from before one joined a group.
-//
-// A server whose program is too old for the question cannot be waited for. The leaders of its
-// groups are asked for their last move instead, and nothing waits for them.
 #pragma once
 
 #include <map>
 #include <set>
 #include <vector>
 
-#include "net/transport.h"
+#include "base/ids.h"
 #include "proto/cluster.pb.h"
 
 namespace roamtree::home {
@@ -26,24 +23,18 @@ struct Coverage {
   bool is_enough = false;
   // The servers of the groups for which neither their leader nor all of those have answered.
   std::set<PeerId> open;
-  // Those groups, as far as they have a server with an older program.
-  std::vector<GroupId> on_older_programs;
   // The servers that have not answered in full, of the groups that are not covered.
   std::vector<PeerId> awaited;
-  // All the listed servers that could answer, and have not done so in full.
+  // All the listed servers that have not answered in full.
   std::vector<PeerId> unheard;
 };
 
 class HistoryAnswers {
  public:
   void add(PeerId server, const pb::HistoryAnswer& answer) { by_server_[server] = answer; }
-  // The group's leader has told its last move in the answer to a move. Returns whether that is
-  // news.
-  bool add_leaders_word(GroupId group) { return told_by_leader_.insert(group).second; }
 
   bool has_all_from(PeerId server) const;
-  Coverage coverage(const pb::Directory& directory, GroupId own, bool majority_counts,
-                    const net::Transport& transport) const;
+  Coverage coverage(const pb::Directory& directory, GroupId own, bool majority_counts) const;
 
  private:
   // Null if the server has said nothing of such a replica.
@@ -52,7 +43,6 @@ class HistoryAnswers {
                     size_t silent) const;
 
   std::map<PeerId, pb::HistoryAnswer> by_server_;
-  std::set<GroupId> told_by_leader_;
 };
 
 }  // namespace roamtree::home

@@ -97,7 +97,6 @@ bool HistoryCheck::receive(const pb::MoveMessage& message) {
     if (may_judge()) stop_group();
     return false;
   }
-  if (answers_.add_leaders_word(target)) reviewed_for_.reset();
   return true;
 }
 
@@ -149,7 +148,7 @@ void HistoryCheck::review(const ServerParts& server, Instant now) {
   const bool majority_counts = now >= majority_counts_at_;
   const std::pair conditions(directory.version(), majority_counts);
   if (std::exchange(reviewed_for_, conditions) == conditions) return;
-  coverage_ = answers_.coverage(directory, group_.id(), majority_counts, server.transport);
+  coverage_ = answers_.coverage(directory, group_.id(), majority_counts);
   if (began_cold_) coverage_.open.insert(coverage_.unheard.begin(), coverage_.unheard.end());
   if (replica_.is_warm() || !coverage_.is_enough) return;
   RT_REACHED_IF("history: a cold group did without some answers", !coverage_.open.empty());
@@ -186,8 +185,6 @@ Instant HistoryCheck::ask_servers(const ServerParts& server, Instant now) {
       continue;
     }
     *server.transport.to(next).add_control()->mutable_history_question() = asked;
-    // Every program answers this, and so tells its level.
-    if (sweeps_ > 0 && !server.transport.feature_level_of(next)) ask_for_directory(next, server);
   }
   if (to_ask_.empty()) {
     put_off_next_sweep(now);
@@ -206,10 +203,6 @@ void HistoryCheck::begin_sweep(const ServerParts& server, Instant now) {
   }
   if (!replica_.is_warm()) servers.insert(replica_.members().begin(), replica_.members().end());
   to_ask_.assign(servers.begin(), servers.end());
-  // Only their leaders can answer for servers that have not been upgraded yet.
-  for (const GroupId other : coverage_.on_older_programs) {
-    server.move_channel.ask(replica_, other, sweeps_).set_ask_last_received(true);
-  }
   reviewed_for_.reset();
 }
 

@@ -71,8 +71,7 @@ std::optional<int64_t> shift_for(const pb::PresentTime& source, Leadership& targ
 }
 
 void apply_shift(int64_t shift_ms, const Leadership& target, pb::Slice& offer) {
-  const bool may_owe =
-      target.group().level() >= kOwedTime && shift_ms > 0 && shift_ms <= kMostOwedMs;
+  const bool may_owe = shift_ms > 0 && shift_ms <= kMostOwedMs;
   // Nothing can be owed to an end that a stamp has reached already.
   group::shift_holds(offer, shift_ms, may_owe ? target.time_ms() : UINT64_MAX);
 }

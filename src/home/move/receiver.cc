@@ -27,7 +27,6 @@ bool is_same(const pb::Route& a, const pb::Route& b) {
 void Receiver::receive(PeerId from, pb::MoveMessage& message) {
   if (!leadership_.group().has_begun() || !leadership_.is_followed()) return;
   const ReturnPath path{message.sender(), from};
-  if (message.has_ask_last_received()) answer(path);
   if (leadership_.group().is_frozen()) return;
   if (leadership_.group().id() == kTopGroup) {
     if (message.has_record()) record(path, message.record());
@@ -109,8 +108,6 @@ void Receiver::receive_offer(const ReturnPath& path, pb::MoveMessage& message) {
   const GroupId source{path.asker.group()};
   const auto waiting = offers_.find(source);
   if (waiting != offers_.end() && waiting->second.slice.number() >= slice.number()) return;
-  // Release 0.4.0 states only its latest stamp.
-  if (!message.has_present()) message.mutable_present()->set_earliest_ms(slice.time_ms());
   offers_[source] = {path, std::move(slice), message.present(), leadership_.take_read_ticket()};
 }
 
@@ -137,7 +134,7 @@ void Receiver::adopt(const ReturnPath& path, pb::Slice& slice, bool refuses) {
   if (refuses || commits_on_one_disk()) command.mutable_adopt()->set_time_limit_ms(kPassedLimitMs);
   command.set_committed_move_clock(leadership_.group().move_clock().now());
   command.mutable_adopt()->set_source(raw(source));
-  if (!slice.subscribed().empty() && leadership_.group().level() >= kAdoptionIds) {
+  if (!slice.subscribed().empty()) {
     // A machine that is restored with its memory draws the same random numbers again.
     command.mutable_adopt()->set_adoption_id(random_.next() + leadership_.present_ms());
   }

@@ -1,10 +1,10 @@
 """several-keys.md: "All the holds that the steps meet are judged as of one instant."
 
-Trigger:  two servers of three still run 0.7.0, and lead all the groups. Atomics keep reading holds that have the same end, in several groups.
+Trigger:  two servers of three still run 0.8.0, and lead all the groups. Atomics keep reading holds that have the same end, in several groups.
 Expected: each finds all of them, or none.
 Got:      one finds only some.
 Control:  all three servers have been upgraded.
-Cause:    a home of 0.7.0 judges its holds by its own present, and no newer home has a part in the write.
+Cause:    a home of 0.8.0 does not compare the ends that the parts have met, and no newer home has a part in the write.
 """
 import contextlib
 import rig, roamtree
@@ -36,7 +36,7 @@ def find_fault(folder):
         cluster.up()
         cluster.wait_until_healthy()
     if rig.CONTROL:
-        rig.wait_for(lambda: cluster.status().get("feature_level", 0) >= 7, 60, "level 7")
+        rig.wait_for(lambda: cluster.status().get("feature_level", 0) >= 8, 60, "level 8")
     return read_ending_holds(cluster)
 
 
