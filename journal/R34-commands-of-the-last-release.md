@@ -1,5 +1,7 @@
 # R34: a follower or a restore of 0.7.0 keeps its faults after an upgrade
 
+**Programs of 0.7.0 are [no longer supported](oldest-program.md#from-level-3-to-7),** and the code that this entry tells of has gone.
+
 Two parts are fixed: with new servers, a planned switch by the guide of 0.7.0 loses nothing, and no restore of that release begins.
 Two parts cannot be fixed. An earlier version of this entry held all of it to be impossible.
 
@@ -8,7 +10,7 @@ Two parts cannot be fixed. An earlier version of this entry held all of it to be
 
 ## Fixed: the operator waits for two instants
 
-That is what the guide of 0.7.0 says. It failed because the follower may ask for a mark before it has printed the instant before. But its third poll for that mark can only be sent after the printing. So group 0 now gives it only a mark that began after that poll ([the rule](../src/home/marks/older_mark_calls.h)). At first the rule was left out at feature level 6 ([R47](R47-a-planned-switch-at-level-6.md)).
+That is what the guide of 0.7.0 says. It failed because the follower may ask for a mark before it has printed the instant before. But its third poll for that mark can only be sent after the printing. So group 0 now gives it only a mark that began after that poll (the rule). At first the rule was left out at feature level 6 ([R47](R47-a-planned-switch-at-level-6.md)).
 
 - **Test.** `MarkAtLevel.AnOldFollowerGetsNoMarkFromBeforeItHadPrintedItsLastInstant`. With the real follower of 0.7.0, a slow disk and a stalled cluster, the 17th switch lost 144 sales before the fix. Afterwards the second instant was late enough in all of 35.
 - **Cost.** A backup or a watch of 0.7.0, and the first instant of a backup of 0.8.0, wait 100 ms longer for a mark, and may miss one that is under way.

@@ -76,8 +76,8 @@ def test_an_empty_bound_or_a_time_that_has_not_come_is_refused(cluster, key, sav
 
 
 @contextlib.contextmanager
-def restoring(cluster, *words):
-    command = map(str, [ROAMTREE, "restore", *words, "--cluster", cluster.addresses, *PATIENTLY])
+def restoring(cluster, *words, program=ROAMTREE):
+    command = map(str, [program, "restore", *words, "--cluster", cluster.addresses, *PATIENTLY])
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as job:
         try:
             yield job

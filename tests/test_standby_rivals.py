@@ -280,7 +280,7 @@ def test_a_restore_that_was_interrupted_before_an_upgrade_is_still_unfinished(ne
     main, spare, file = new_cluster(), at_level_6(new_fleet), tmp_path / "backup"
     main("load", "-", *PATIENTLY, stdin=lines(MANY))
     main("backup", file, *PATIENTLY)
-    with restoring(spare, file) as job:
+    with restoring(spare, file, program=LAST) as job:
         halt(job, spare)
     upgrade(spare)
     assert_one_sentence(spare("backup", file, *PATIENTLY, expect=BAD_INPUT), "unfinished")

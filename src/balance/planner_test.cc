@@ -252,7 +252,7 @@ TEST_F(PlannerTest, TheOnlyServerOfAZoneIsNotGivenEveryGroupAsTheOthersGrow) {
 // These tests overfill servers by lowering their share, which would otherwise retire groups.
 class OverfullZone : public PlannerTest {
  protected:
-  void SetUp() override { level = kOldestFeatureLevel; }
+  void SetUp() override { settings.retires_surplus_groups = false; }
 };
 
 // The cluster is from before the limit. Each of the small zone's servers is far beyond it.

@@ -24,7 +24,7 @@ class PlannerTest : public testing::Test {
 
   void start(const std::vector<pb::Directory::Server>& servers) {
     directory = found_cluster(1, servers, settings.groups_per_server);
-    directory.set_feature_level(raw(level));
+    directory.set_feature_level(raw(kNewestFeatureLevel));
     for (const auto& server : servers) up[server_id(server.address())] = server;
     run_for(5s);
     ASSERT_TRUE(is_at_rest());
@@ -176,7 +176,6 @@ class PlannerTest : public testing::Test {
 
   static constexpr int kLeastCapacity = 37;
   Settings settings;
-  FeatureLevel level = kNewestFeatureLevel;
   Random random{1};
   Instant now{};
   std::optional<Planner> planner{std::in_place, settings, random, now};

@@ -4,7 +4,6 @@
 #include <set>
 #include <vector>
 
-#include "base/features.h"
 #include "base/probes.h"
 
 namespace roamtree::balance {
@@ -49,7 +48,7 @@ void Retirement::plan(pb::Directory& next) {
   for (pb::Directory::Group& group : groups) {
     if (is_closed(group)) group.set_retiring(true);
   }
-  mark_surplus_groups(next, settings_.groups_per_server);
+  if (settings_.retires_surplus_groups) mark_surplus_groups(next, settings_.groups_per_server);
 
   std::map<GroupId, Progress> before = std::exchange(retiring_, {});
   for (auto group = groups.begin(); group != groups.end();) {

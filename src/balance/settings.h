@@ -16,6 +16,8 @@ inline constexpr size_t kMaxServers = 10000;
 struct Settings {
   // With three replicas each, this puts a server in about a dozen groups.
   size_t groups_per_server = 4;
+  // Tests of overfull servers turn this off.
+  bool retires_surplus_groups = true;
 
   // How often a server reports, and the planner plans, in a small cluster.
   Duration report_period = 200ms;

@@ -174,7 +174,7 @@ Instant HistoryCheck::ask_fellows(net::Transport& transport, Instant now) {
 Instant HistoryCheck::ask_servers(const ServerParts& server, Instant now) {
   if (coverage_.open.empty()) return kNever;
   if (now < sweep_at_) return sweep_at_;
-  if (to_ask_.empty()) begin_sweep(server, now);
+  if (to_ask_.empty()) begin_sweep(now);
   const pb::HistoryQuestion asked = question();
   const size_t bytes = asked.ByteSizeLong();
   for (size_t sent = 0; !to_ask_.empty() && sent < kMostQuestionBytesPerTurn; sent += bytes) {
@@ -194,7 +194,7 @@ Instant HistoryCheck::ask_servers(const ServerParts& server, Instant now) {
   return reviewed_for_ && !refutation_ ? sweep_at_ : now;
 }
 
-void HistoryCheck::begin_sweep(const ServerParts& server, Instant now) {
+void HistoryCheck::begin_sweep(Instant now) {
   std::set<PeerId> servers;
   for (const PeerId member : coverage_.open) {
     // A group that keeps the check from passing may have changed since its members answered.

@@ -82,7 +82,7 @@ class HistoryCheck {
   void review(const ServerParts& server, Instant now);
   Instant ask_fellows(net::Transport& transport, Instant now);
   Instant ask_servers(const ServerParts& server, Instant now);
-  void begin_sweep(const ServerParts& server, Instant now);
+  void begin_sweep(Instant now);
   pb::HistoryQuestion question() const;
   void put_off_next_sweep(Instant now);
 
