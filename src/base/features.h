@@ -113,7 +113,7 @@ inline constexpr FeatureLevel kTravel{4};
 // What the library adds to a claim has room beyond the limits that its caller must keep to.
 inline constexpr FeatureLevel kRoomForClaims{7};
 
-// Leaves that erasures have thinned are packed into fewer (home/repacker.h).
+// Leaves that erasures have thinned are packed into fewer (home/upkeep/repacker.h).
 inline constexpr FeatureLevel kRepacking{7};
 
 // The request ID table has generations, is changed in place, and may take more of a slice

@@ -8,8 +8,8 @@
 #include "base/probes.h"
 #include "home/eras.h"
 #include "home/move/retiring.h"
-#include "home/stream_memory.h"
-#include "home/stream_reading.h"
+#include "home/stream/stream_memory.h"
+#include "home/stream/stream_reading.h"
 
 namespace roamtree::home {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <span>
 
-#include "home/votes.h"
+#include "home/time/votes.h"
 
 namespace roamtree::home {
 

@@ -1,4 +1,4 @@
-#include "home/first_anchors.h"
+#include "home/time/first_anchors.h"
 
 #include <algorithm>
 
