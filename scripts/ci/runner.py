@@ -5,11 +5,13 @@ wait: while one of those runs, the computing keeps off a quarter of the cores, a
 rest. A job starts whenever its queue has a free core. See journal/ci.md.
 """
 
+import fcntl
 import hashlib
 import itertools
 import os
 import shutil
 import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -36,6 +38,13 @@ class Runner:
         self.failures: list[str] = []
         self.began = time.monotonic()
 
+        # Two runs of one checkout would delete each other's logs and temporary files.
+        LOGS.parent.mkdir(exist_ok=True)
+        self.lock = LOGS.with_suffix(".lock").open("w")
+        try:
+            fcntl.flock(self.lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            sys.exit("Another scripts/test is running in this folder.")
         # The same for each run of one checkout, so a run deletes what the last one's failures kept.
         checkout = hashlib.sha256(os.getcwdb()).hexdigest()[:4]
         self.scratch = Path(tempfile.gettempdir(), f"rt-{checkout}")
