@@ -103,6 +103,9 @@ class Pager final : public tree::NodeSource {
  private:
   friend class NodeCache;
 
+  // A node that has been used in this many has passed its probation (node_cache.h).
+  static constexpr uint8_t kTurnsOfProbation = 4;
+
   enum class State : uint8_t {
     kLoading,
     kClean,
@@ -118,16 +121,21 @@ class Pager final : public tree::NodeSource {
     uint32_t load = 0;
     State state = State::kLoading;
     bool queued = false;
+    // In how many turns it has been used, up to kTurnsOfProbation.
+    uint8_t turns_used = 0;
     bool out_of_digest = false;
+
+    bool is_proven() const { return turns_used == kTurnsOfProbation; }
   };
   struct Load {
     std::vector<NodeId> ids;
     uint64_t asked_in_turn;
     Instant began_at;
   };
-  enum class Verdict { kGone, kSpared };
+  enum class Verdict { kNotClean, kEvicted, kSpared };
 
   const tree::Node* use(Slot& slot) const {
+    slot.turns_used += slot.used_in_turn != cache_.turn_ && !slot.is_proven() ? 1 : 0;
     slot.used_in_turn = cache_.turn_;
     return slot.node.get();
   }
@@ -137,12 +145,16 @@ class Pager final : public tree::NodeSource {
   void change_in_place(const tree::LeafChange& change);
   void return_to_digest(Slot& slot);
   void return_oldest_to_digest();
+  void take_in(NodeId id, Slot& slot, tree::NodeRef node);
   void make_clean(NodeId id, Slot& slot);
   void retire_image(const Slot& slot);
   void add_dirty_bytes(size_t bytes);
   void remove_dirty_bytes(size_t bytes);
   void clear();
-  bool stays_queued(NodeId id);
+  void prefetch(NodeId id) const { slots_.prefetch(id); }
+  // For a node in one of the cache's queues. Returns null if it is not clean, and so must leave.
+  Slot* queued_slot(NodeId id);
+  // For a node that has just been taken from its queue. If it is spared, it is queued again.
   Verdict try_to_evict(NodeId id, uint64_t queued_in_turn);
 
   NodeCache& cache_;

@@ -299,5 +299,58 @@ TEST_F(PagerTest, GroupsShareOneBoundAndTheNodeInUseStays) {
   }
 }
 
+// A full cache of a thousand pages, over a store of many more.
+class FullCacheTest : public ::testing::Test {
+ protected:
+  static constexpr uint64_t kFirstCold = 10'000;
+
+  FullCacheTest() {
+    store.cached = true;
+    for (uint64_t id = 1; id < 3 * kFirstCold; ++id) {
+      store.nodes[NodeId{id}] = node_holding(NodeId{id}, std::string(3900, 'v'));
+    }
+    scan(1500);
+  }
+
+  // Returns how many of the nodes were in memory. Each is used in two turns, as a write's leaf is.
+  uint64_t use(uint64_t first, uint64_t count) {
+    uint64_t hits = 0;
+    for (uint64_t id = first; id < first + count; ++id) {
+      hits += pager.peek(NodeId{id}) != nullptr ? 1 : 0;
+      for (int turn = 0; turn < 2; ++turn) {
+        pager.get(NodeId{id});
+        pager.start_loads({});
+        while (!store.answers.empty()) store.answer_oldest();
+        cache.end_turn({});
+      }
+    }
+    return hits;
+  }
+  void scan(uint64_t count) { use(std::exchange(next_cold, next_cold + count), count); }
+
+  NodeCache cache{1000 * tree::kPageBytes};
+  ManualStore store;
+  Pager pager{cache, store, {}, nullptr};
+  uint64_t next_cold = kFirstCold;
+};
+
+TEST_F(FullCacheTest, AScanOfColdNodesPushesNoHotOneOut) {
+  for (int pass = 0; pass < 8; ++pass) use(1, 500);
+  ASSERT_EQ(use(1, 500), 500);
+  scan(10'000);
+  EXPECT_EQ(use(1, 500), 500);
+  EXPECT_LE(cache.clean_bytes(), 1000 * tree::kPageBytes);
+}
+
+TEST_F(FullCacheTest, NodesThatBecomeHotTakeThePlaceOfThoseThatWere) {
+  for (const uint64_t first : {1, 1001, 2001}) {
+    for (int pass = 0; pass < 6; ++pass) {
+      use(first, 600);
+      scan(200);
+    }
+    EXPECT_GT(use(first, 600), 540);
+  }
+}
+
 }  // namespace
 }  // namespace roamtree::replica
