@@ -2,6 +2,7 @@
 #include <benchmark/benchmark.h>
 
 #include "group/group.h"
+#include "group/lookahead.h"
 #include "tree/testing.h"
 
 namespace roamtree::group {
@@ -67,7 +68,12 @@ void apply_batches(State& state) {
                       batch);
     }
     state.ResumeTiming();
-    for (BatchReader reader(batch); const auto write = reader.next();) replica.apply(*write);
+    BatchReader reader(batch);
+    for (Lookahead ahead(reader, replica.nodes, replica.group.owned_branches(),
+                         replica.group.sessions());
+         const LoggedWrite* write = ahead.next();) {
+      replica.apply(*write);
+    }
   }
   state.SetItemsProcessed(state.iterations() * kWrites);
 }

@@ -58,6 +58,10 @@ struct LoggedWrite {
   // The leaf in which the home found the key's place, if any. It spares the replicas their
   // descents, unless the leaf has split or merged since. It has no bearing on the result.
   NodeId leaf_hint = kNoNode;
+  // The key's lower bound in that leaf, if the leaf still has this version. These are never logged:
+  // a replica finds them just before it applies the write (lookahead.h). No version is zero.
+  uint64_t hinted_version = 0;
+  size_t hinted_index = 0;
 
   bool has_caller_id() const { return !caller_id.empty(); }
   bool fits_in_batch() const {

@@ -68,18 +68,27 @@ void Sessions::change(Session& session, Change how) {
   bytes_ += session.bytes();
 }
 
+Sessions::Session* Sessions::look_up(const SessionId& id) const {
+  if (last_.session == nullptr || last_.id != id.session) {
+    const auto found = sessions_.find(id.session);
+    last_.id = id.session;
+    last_.session = found == sessions_.end() ? nullptr : const_cast<Session*>(&found->second);
+  }
+  return last_.session;
+}
+
 void Sessions::prefetch(const SessionId& id) const {
-  const auto found = sessions_.find(id.session);
-  if (found != sessions_.end()) found->second.records.prefetch();
+  const Session* found = look_up(id);
+  if (found != nullptr) found->records.prefetch();
 }
 
 bool Sessions::find(const LoggedWrite& write, pb::WriteResult& result) const {
   const SessionId& id = write.session_id;
-  const auto found = sessions_.find(id.session);
-  if (found == sessions_.end()) return false;
-  const auto& records = found->second.records;
+  const Session* found = look_up(id);
+  if (found == nullptr) return false;
+  const auto& records = found->records;
   // A new write needs no fingerprints.
-  if (!found->second.has_record_under(id.sequence)) return false;
+  if (!found->has_record_under(id.sequence)) return false;
   const Record* record = nullptr;
   for (const FeatureLevel level : kFingerprintLevels) {
     record = records.find({id.sequence, session_fingerprint(write, level)});
@@ -91,27 +100,26 @@ bool Sessions::find(const LoggedWrite& write, pb::WriteResult& result) const {
 }
 
 bool Sessions::is_acknowledged(const SessionId& id, std::string_view key) const {
-  const auto session = sessions_.find(id.session);
-  if (session == sessions_.end()) return false;
-  if (id.sequence < session->second.acknowledged) return true;
-  if (!session->second.has_record_under(id.sequence)) return false;
+  const Session* session = look_up(id);
+  if (session == nullptr) return false;
+  if (id.sequence < session->acknowledged) return true;
+  if (!session->has_record_under(id.sequence)) return false;
   return std::ranges::any_of(std::array{kCancellationsByKey, kNonces}, [&](FeatureLevel level) {
-    return session->second.records.find({id.sequence, cancellation_fingerprint(key, level)}) !=
-           nullptr;
+    return session->records.find({id.sequence, cancellation_fingerprint(key, level)}) != nullptr;
   });
 }
 
 void Sessions::acknowledge(const SessionId& id) {
-  const auto found = sessions_.find(id.session);
-  if (found == sessions_.end()) return;
-  change(found->second, [&] { found->second.advance(id.acknowledged); });
+  Session* found = look_up(id);
+  if (found == nullptr) return;
+  change(*found, [&] { found->advance(id.acknowledged); });
 }
 
 void Sessions::record(const SessionId& id, uint64_t fingerprint, std::string_view key,
                       const pb::WriteResult& result) {
-  const auto known = sessions_.find(id.session);
-  Session& session = known != sessions_.end() && known->second.written.contains(key)
-                         ? known->second
+  Session* known = look_up(id);
+  Session& session = known != nullptr && known->written.contains(key)
+                         ? *known
                          : find_or_add(id.session, {std::string(key), std::string(key) + '\0'});
   change(session, [&] {
     session.add({id.sequence, fingerprint}, key, result);
@@ -123,23 +131,24 @@ void Sessions::record(const SessionId& id, uint64_t fingerprint, std::string_vie
 uint64_t Sessions::bytes_needed(const SessionId& id, std::string_view key) const {
   // The key may become both ends of what the session has written.
   const uint64_t alone = kBytesPerSession + kBytesPerRecord + 3 * key.size();
-  const auto found = sessions_.find(id.session);
-  if (found == sessions_.end() || id.sequence <= id.acknowledged) return alone;
-  return alone + found->second.record_bytes;
+  const Session* found = look_up(id);
+  if (found == nullptr || id.sequence <= id.acknowledged) return alone;
+  return alone + found->record_bytes;
 }
 
 bool Sessions::is_first_of_oldest(const SessionId& id) const {
   if (id.sequence > id.acknowledged) return false;
-  const auto found = sessions_.find(id.session);
-  return found == sessions_.end() || !found->second.has_record_under(id.sequence);
+  const Session* found = look_up(id);
+  return found == nullptr || !found->has_record_under(id.sequence);
 }
 
 uint64_t Sessions::record_bytes(const SessionId& id) const {
-  const auto found = sessions_.find(id.session);
-  return found == sessions_.end() ? 0 : found->second.record_bytes;
+  const Session* found = look_up(id);
+  return found == nullptr ? 0 : found->record_bytes;
 }
 
 Sessions::Session& Sessions::find_or_add(uint64_t id, const KeyRange& keys) {
+  last_ = {};
   const auto [place, is_new] = sessions_.try_emplace(id, Session{.written = keys});
   Session& session = place->second;
   if (is_new) bytes_ += session.bytes();
@@ -207,6 +216,7 @@ bool Sessions::any_idle_since(uint64_t time_ms) const {
 }
 
 void Sessions::forget_idle_since(uint64_t time_ms) {
+  last_ = {};
   absl::erase_if(sessions_, [&](const auto& entry) {
     if (entry.second.newest_ms > time_ms) return false;
     bytes_ -= entry.second.bytes();

@@ -48,7 +48,7 @@ class Sessions {
   // value. For the session's oldest open write only its own record counts, since nothing can be
   // acknowledged until that write has ended.
   uint64_t bytes_needed(const SessionId& id, std::string_view key) const;
-  bool knows(const SessionId& id) const { return sessions_.contains(id.session); }
+  bool knows(const SessionId& id) const { return look_up(id) != nullptr; }
   // Whether the write is its session's oldest open one, and no other has run under its number.
   bool is_first_of_oldest(const SessionId& id) const;
   // What the session's records take.
@@ -101,6 +101,22 @@ class Sessions {
     void forget(const KeyRange& keys);
   };
 
+  // The session that was looked up last, since one write asks about its session six times. It
+  // points into one map, so a copy is empty.
+  struct LastFound {
+    LastFound() = default;
+    LastFound(const LastFound& /*other*/) {}
+    LastFound& operator=(LastFound /*other*/) {
+      session = nullptr;
+      return *this;
+    }
+
+    uint64_t id = 0;
+    Session* session = nullptr;
+  };
+
+  // Null if there is none.
+  Session* look_up(const SessionId& id) const;
   // Every change to a session goes through here, so that `bytes_` stays right.
   template <typename Change>
   void change(Session& session, Change how);
@@ -108,6 +124,8 @@ class Sessions {
   Session& find_or_add(uint64_t id, const KeyRange& keys);
 
   absl::flat_hash_map<uint64_t, Session> sessions_;
+  // Emptied whenever the map gains or loses a session.
+  mutable LastFound last_;
   uint64_t bytes_ = 0;
 };
 
