@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <google/protobuf/stubs/logging.h>
 #include <jemalloc/jemalloc.h>
+#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <unistd.h>
@@ -109,6 +110,12 @@ size_t memory_bytes_of(const ServeRequest& request) {
   return request.memory_mib ? size_t{*request.memory_mib} << 20 : server::kUsualMemoryBytes;
 }
 
+size_t usable_cores() {
+  cpu_set_t allowed{};
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  return static_cast<size_t>(std::min<double>(CPU_COUNT(&allowed), cpu_quota()));
+}
+
 net::LoopSettings loop_settings(const ServeRequest& request) {
   net::LoopSettings settings;
   if (request.pace_ms) settings.pace = from_ms(*request.pace_ms);
@@ -210,7 +217,7 @@ void serve(const ServeRequest& request) {
   server::ServerSettings settings = server_settings(request);
   store::DirectorySettings directory{.held_segment_bytes = store::LogSettings().max_segment_bytes,
                                      .token_folder = store::usual_token_folder()};
-  server::fit_in_memory(settings.replica, directory);
+  server::fit_disk_work(memory_bytes_of(request), usable_cores(), settings.replica, directory);
   const auto disk = store::open_directory(
       request.directory, [&loop](store::Task task) { loop.post(std::move(task)); }, directory);
   if (!disk.ok()) throw failure_of(disk.status);

@@ -16,10 +16,9 @@ constexpr uint64_t kNodesOfASmallStore = 1024;
 
 // Without backpressure to lift, the only checkpoints to come are those due by age, which can wait.
 constexpr Duration kIdleInterval = 1s;
-// A large checkpoint may take seconds. So it counts as stalled only after the first of these, or
-// after the second if writes are waiting for it.
+// A large checkpoint may take seconds. So it counts as stalled only after this long, unless writes
+// are waiting for it.
 constexpr Duration kLongestCheckpoint = 30s;
-constexpr Duration kLongestAwaitedCheckpoint = 5s;
 
 size_t unsaved_bytes_of(const Replica& replica) {
   return replica.nodes().dirty_bytes() + replica.uncheckpointed_bytes();
@@ -51,7 +50,8 @@ Instant CheckpointScheduler::run(std::span<Replica* const> replicas, bool all_op
       }
     }
     context_.cache.set_stored_nodes(nodes, context_.disk.kept_fingerprint_bytes());
-    under_backpressure_ = apply_backpressure(replicas, entry_bytes);
+    pacer_.run(replicas, stalled_since_, now);
+    under_backpressure_ = apply_backpressure(replicas, entry_bytes) || pacer_.is_slowing();
     start_checkpoints(replicas, entry_bytes, now);
     note_stall(replicas);
     if (all_open) {
@@ -59,7 +59,7 @@ Instant CheckpointScheduler::run(std::span<Replica* const> replicas, bool all_op
       release_log(replicas);
     }
   }
-  return under_backpressure_ ? next_run_ : next_run_ + kIdleInterval;
+  return under_backpressure_ || pacer_.is_on() ? next_run_ : next_run_ + kIdleInterval;
 }
 
 // The groups that keep the fewest entries draw on the allowance first, so that one member that
@@ -101,7 +101,8 @@ bool CheckpointScheduler::apply_backpressure(std::span<Replica* const> replicas,
 void CheckpointScheduler::start_checkpoints(std::span<Replica* const> replicas, size_t entry_bytes,
                                             Instant now) {
   const Settings& settings = context_.settings;
-  const bool short_of_memory = context_.charged_dirty_bytes() > settings.max_dirty_bytes / 2 ||
+  const bool short_of_memory = pacer_.is_on() ||
+                               context_.charged_dirty_bytes() > settings.max_dirty_bytes / 2 ||
                                entry_bytes > settings.max_uncheckpointed_entry_bytes / 2;
   *context_.checkpoints_can_wait = !short_of_memory && !context_.room.is_short();
   const size_t checkpoint_bytes =
@@ -118,8 +119,10 @@ void CheckpointScheduler::start_checkpoints(std::span<Replica* const> replicas, 
     const uint64_t pinned = pins_log(replica) ? context_.log.bytes_since(replica.log_pin()) : 0;
     return std::pair(pinned, unsaved_bytes_of(replica));
   };
-  for (size_t running = std::ranges::count_if(replicas, is_storing_checkpoint);
-       running < settings.max_concurrent_checkpoints; ++running) {
+  const size_t most = std::max(settings.max_concurrent_checkpoints,
+                               pacer_.is_on() ? settings.max_urgent_checkpoints : 0);
+  for (size_t running = std::ranges::count_if(replicas, is_storing_checkpoint); running < most;
+       ++running) {
     Replica* next = nullptr;
     for (Replica* replica : replicas) {
       if (!replica->can_checkpoint() || !is_due(*replica)) continue;
@@ -144,7 +147,10 @@ void CheckpointScheduler::note_stall(std::span<Replica* const> replicas) {
 
 Duration CheckpointScheduler::stall(Instant now) const {
   const Duration running = now - std::min(stalled_since_, now);
-  const Duration longest = under_backpressure_ ? kLongestAwaitedCheckpoint : kLongestCheckpoint;
+  const Duration longest =
+      under_backpressure_
+          ? std::min(context_.settings.longest_awaited_checkpoint, kLongestCheckpoint)
+          : kLongestCheckpoint;
   return running > longest ? running : 0s;
 }
 

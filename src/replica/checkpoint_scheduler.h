@@ -1,11 +1,12 @@
 // Keeps a server's memory and its shared log within their bounds. The scheduler chooses which
 // groups to checkpoint, compacts their Raft logs, and applies backpressure to them when the disk
-// does not keep up.
+// does not keep up: by degrees at first (dirty_pacer.h), and at the bounds by stopping them.
 #pragma once
 
 #include <span>
 
 #include "replica/context.h"
+#include "replica/dirty_pacer.h"
 #include "replica/replica.h"
 
 namespace roamtree::replica {
@@ -33,6 +34,7 @@ class CheckpointScheduler {
   void release_log(std::span<Replica* const> replicas);
 
   Context& context_;
+  DirtyPacer pacer_{context_};
   Instant next_run_{};
   bool under_backpressure_ = false;
   // When the oldest running checkpoint began.

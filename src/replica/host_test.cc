@@ -430,6 +430,34 @@ TEST_F(HostTest, SlowDisksRefuseWritesRatherThanFillMemory) {
   ASSERT_TRUE(cluster.converges(kGroup, kThree));
 }
 
+TEST_F(HostTest, WritesSlowToThePaceOfCheckpointsAndNeverStop) {
+  cluster.settings.max_dirty_bytes = 24'000;
+  cluster.settings.cache_bytes = 0;
+  cluster.settings.max_log_bytes = 64 << 20;
+  begin();
+  const size_t slow = a_follower();
+  cluster.disk(slow).min_latency = cluster.disk(slow).max_latency = 300ms;
+  cluster.disk(slow).cached_chance = 1;
+  const Replica& replica = *cluster.replica(slow, kGroup);
+  int waiting_ms = 0;
+  int longest_wait_ms = 0;
+  int ms_behind = 0;
+  Duration longest_checkpoint{};
+  for (int round = 0; round < 10'000; ++round) {
+    const LogIndex applied = replica.status().applied;
+    if (round % 5 == 0) cluster.propose(kGroup);
+    cluster.run_for(1ms);
+    const Status status = replica.status();
+    ms_behind += status.applied < status.committed ? 1 : 0;
+    waiting_ms = status.applied == applied && applied < status.committed ? waiting_ms + 1 : 0;
+    longest_checkpoint = std::max(
+        longest_checkpoint, cluster.now() - std::min(cluster.now(), replica.checkpointing_since()));
+    if (round > 2000) longest_wait_ms = std::max(longest_wait_ms, waiting_ms);
+  }
+  EXPECT_GT(ms_behind, 5000);
+  EXPECT_LT(longest_wait_ms, longest_checkpoint / 1ms / 2);
+}
+
 TEST_F(HostTest, AFailedSyncStopsTheHostAndCommitsNothing) {
   begin();
   // After a lull, an entry goes to all three disks at once.

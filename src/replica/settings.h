@@ -74,9 +74,13 @@ struct Settings {
   size_t max_log_bytes = 128 << 20;
   // More checkpoints at once would only compete with the log for the disk.
   size_t max_concurrent_checkpoints = 2;
+  // But while writes are slowed for them, this many may run if that is more.
+  size_t max_urgent_checkpoints = 2;
+  // A checkpoint that has kept writes waiting for longer than this counts as stalled.
+  Duration longest_awaited_checkpoint = 5s;
 
   // These two bounds are for all groups together. Beyond half of either, checkpoints run back to
-  // back. Beyond the whole, the groups that take more than their share wait.
+  // back. Towards the whole, the groups that take more than their share slow down, and then wait.
   size_t max_dirty_bytes = 128 << 20;
   size_t max_uncheckpointed_entry_bytes = 128 << 20;
 

@@ -17,12 +17,14 @@ namespace roamtree::server {
 inline constexpr size_t kUsualMemoryBytes = size_t{1} << 30;
 inline constexpr size_t kLeastMemoryBytes = 192 << 20;
 
-// Below the usual budget, every bound shrinks in proportion. Anything above it goes to the node
-// cache. This also sets how many replicas the planner may give the server.
+// Below the usual budget, every bound shrinks in proportion. Anything above it goes to clean
+// and dirty nodes. This also sets how many replicas the planner may give the server.
 void fit_in_memory(size_t bytes, ServerSettings& settings);
 // The same for what callers can make the server's links hold.
 void fit_in_memory(size_t bytes, net::QuotaSettings& quotas);
-// Gives the node stores their shares of the replicas' bounds.
-void fit_in_memory(const replica::Settings& replica, store::DirectorySettings& directory);
+// Gives the node stores their shares of the replicas' bounds, which must have been fitted, and as
+// many threads as the memory and the cores can keep busy.
+void fit_disk_work(size_t bytes, size_t cores, replica::Settings& replica,
+                   store::DirectorySettings& directory);
 
 }  // namespace roamtree::server
