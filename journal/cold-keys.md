@@ -1,10 +1,10 @@
 # Cold keys
 
-**Decision.** A leaf that is not in the cache is read with one system call, straight into its node.
-Its fingerprint comes from memory, within a quarter of the cache's bound.
-The fingerprint and the node's own checksum are checked, but its rows are not validated again.
-LMDB stays open between commits while its buffers fit in half the bound on dirty nodes.
-No format changes.
+**Decision.** A leaf that is not in the cache is read with one system call, straight into its node, and its fingerprint comes from memory.
+Both checksums are checked, but its rows are not validated again. A batch's leaves are sought together, and each only once.
+New nodes wait on probation in a tenth of the cache, so cold ones push no hot ones out.
+Writers are paced in the last quarter of the bound on dirty nodes, and that bound and the disk's threads follow the memory and the cores.
+No format changes. What is left is mostly the checkpoint, which writes a scattered page for each changed row.
 
 ## The problem
 
@@ -23,10 +23,43 @@ The scrub reads blocks of fingerprints from the disk even if they are kept in me
 
 ## What each change gains
 
-In a trial of these changes, three servers with one core and 50 million keys each, under `uniform` near saturation, in single runs:
+Three servers with one core and 50 million keys each, freshly loaded, and ten clients on five cores. The rest of the machine was overloaded with builds, and shares the disk and the last cache.
+**These are single runs, and such runs differ by 15%.** Each was offered more than it could serve: 900,000 of `onsale` for 6 s, and then 220,000 of `uniform` for 8.
 
-| Step, each with those above | Calls a second | µs a call |
+| Each with those above | `uniform`: served | µs a call | `onsale`: served |
+|---|---|---|---|
+| Before | 94,000 | 31.5 | 686,000 |
+| Fingerprints kept, one read, 2,048 reads a turn, LMDB kept open | 167,000 | 17.7 | 828,000 |
+| Probation, one search for a batch, pacing | 180,000 | 16.4 | 717,000 |
+
+The last figure is lower than the one above it, but code that had not changed also took half as long again for each call in that run. So it shows neither a gain nor a loss.
+An earlier trial took the second row apart: 105,000 before, 135,000 with the reads, and 149,000 with LMDB kept open and with nodes' memory reused.
+
+| By itself | Before | After |
 |---|---|---|
-| 0.8.0 | 105,000 | 27.0 |
-| Fingerprints kept, one read into the node, 2,048 reads a turn | 135,000 | 21.5 |
-| Nodes' blocks reused, and LMDB kept open | 149,000 | 19.9 |
+| Applying a write among a million rows, in `group_bench`, three pairs | 0.92 to 1.12 µs | 0.82 to 0.93 |
+| The same among 1,024 rows, where nothing misses the processor's cache | 0.53 | 0.57 to 0.68 |
+| The longest that a replica applies nothing, beside checkpoints of 600 ms, simulated | 500 ms | 44 |
+| Hot nodes that outlast a scan of ten times the cache, in a unit test | None, by reasoning | All |
+
+## Where the time goes
+
+Percent of the three cores, in the last row's runs.
+
+| | Checkpoints | Reading threads | The kernel's part of a read | Checking | The cache | Searching | Applying | All else |
+|---|---|---|---|---|---|---|---|---|
+| `uniform` | 33 | 4 | 12 | 5 | 7 | 9 | 4 | 26 |
+| `onsale` | 12 | 0 | 6 | 3 | 5 | 14 | 11 | 49 |
+
+With 5 million keys, checkpoints, reads and checks took 3% of `onsale`'s time, and not 20. On three servers that is the whole loss, and no stall or imbalance was seen.
+
+## What failed, or was left
+
+| | |
+|---|---|
+| Pacing only while over three quarters of the bound | The writes that had waited took all that a checkpoint freed at once, and then crawled: the longest wait was still 369 ms. So pacing goes on for as long as it slows anybody |
+| Passing probation by a use in the second half of the stay | While the cache had only hits, nothing moved through the queue, so the hottest nodes had no late use and a scan took them all. Turns of use are counted instead |
+| Finding each write's branch ahead of time too | It overlapped nothing, and cost a second search |
+| A list of spare blocks for nodes | Not built. The allocator is under 1% of the profile, and the list would hide a use after free from the sanitizers. Larger slabs gave 32.0 µs against 32.5, which is noise |
+| Copying from a memory map | Not built. The trial gave 9% more, but a page that has left the kernel's cache would block the loop for as long as the disk hangs, and nothing can tell beforehand |
+| Loading a write's leaf by its hint | The leaf may have been freed since the last checkpoint, and the store would still have it |
