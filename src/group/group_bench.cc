@@ -3,6 +3,7 @@
 
 #include "group/group.h"
 #include "group/lookahead.h"
+#include "group/test_ids.h"
 #include "tree/testing.h"
 
 namespace roamtree::group {
@@ -29,8 +30,8 @@ struct Replica {
   }
 
   void apply(const pb::Command& command) { nodes.commit(group.apply(command).value().changes); }
-  void apply(const LoggedWrite& write) {
-    RT_CHECK(group.apply(write, kNowMs, effect));
+  void apply(const LoggedWrite& write, uint64_t time_ms = kNowMs) {
+    RT_CHECK(group.apply(write, time_ms, effect));
     nodes.commit(effect.changes);
   }
   // Each session has a few writes open.
@@ -48,36 +49,38 @@ struct Replica {
   uint64_t writes = 0;
 };
 
-// Inserts and deletes among the first so many rows, of which half change something.
+// Inserts and deletes among the first so many rows, of which half change something. The second
+// argument is whether they have callers' IDs.
 void apply_batches(State& state) {
   constexpr int64_t kWrites = 20'000;
   Replica replica;
+  Lookahead ahead(replica.nodes, replica.group);
   Random random(1);
   for (auto _ : state) {
     state.PauseTiming();
-    std::string batch = batch_header(kNowMs);
+    std::string batch = batch_header(kNowMs + replica.writes / 50);
     for (int64_t count = 0; count < kWrites; ++count) {
       std::string key = tree::held_seat(random.below(state.range(0)));
       key.back() = static_cast<char>(key.back() | random.below(2));
       const bool inserts = random.chance(0.5);
+      const std::string id =
+          state.range(1) != 0 ? make_uuid(kNowMs + replica.writes / 50, random) : "";
       append_to_batch({.key = key,
                        .kind = inserts ? pb::Write::INSERT : pb::Write::DELETE,
                        .value = inserts ? tree::kSmallValue : std::string_view(),
+                       .caller_id = id,
                        .session_id = replica.next_id(),
                        .leaf_hint = replica.leaf_of(key).id()},
                       batch);
     }
     state.ResumeTiming();
     BatchReader reader(batch);
-    for (Lookahead ahead(reader, replica.nodes, replica.group.owned_branches(),
-                         replica.group.sessions());
-         const LoggedWrite* write = ahead.next();) {
-      replica.apply(*write);
-    }
+    for (ahead.begin(reader); const LoggedWrite* write = ahead.next();)
+      replica.apply(*write, reader.time_ms());
   }
   state.SetItemsProcessed(state.iterations() * kWrites);
 }
-BENCHMARK(apply_batches)->Arg(1024)->Arg(32768)->Arg(kRows);
+BENCHMARK(apply_batches)->ArgsProduct({{1024, 32768, kRows}, {0, 1}});
 
 // One session acknowledges nothing, and numbers its writes downwards.
 void apply_out_of_order(State& state) {

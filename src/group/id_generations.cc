@@ -56,6 +56,13 @@ std::optional<bool> is_plainly_empty(tree::NodeSource& nodes, const tree::Branch
          leaf->lower_bound(range.low) == leaf->count_below(range.high);
 }
 
+// No leaf ever leaves its generation, and no ID is used twice. So if this leaf covers a key, a
+// descent would end there.
+const tree::Node* hinted_leaf(tree::NodeSource& nodes, const tree::Branch& generation,
+                              const RecordHint& hint) {
+  return hint.root == generation.root ? nodes.peek(hint.leaf) : nullptr;
+}
+
 }  // namespace
 
 void IdGenerations::create(tree::Edit& edit, FeatureLevel level) {
@@ -92,9 +99,11 @@ void IdGenerations::restore(const pb::SavedGroup& saved) {
 
 void IdGenerations::count_closed() {
   closed_ = {};
+  closed_newest_ms_ = 0;
   for (const Generation& generation : std::span(generations_).first(generations_.size() - 1)) {
     closed_.nodes += generation.branch.summary.nodes;
     closed_.pages += generation.branch.summary.pages;
+    closed_newest_ms_ = std::max(closed_newest_ms_, generation.newest_ms);
   }
 }
 
@@ -109,19 +118,23 @@ std::vector<tree::Branch> IdGenerations::branches() const {
   return all;
 }
 
-std::optional<IdGenerations::Found> IdGenerations::find_first(
-    tree::NodeSource& nodes, std::span<const std::string> row_keys) const {
+std::optional<IdGenerations::Found> IdGenerations::find_first(tree::NodeSource& nodes,
+                                                              std::span<const std::string> row_keys,
+                                                              const RecordHint& hint) const {
   const uint64_t date_ms = date_of(row_keys.front());
   Found found{.key = row_keys.size()};
   bool is_complete = true;
-  for (const Generation& generation : generations_) {
+  const size_t searched = date_ms > closed_newest_ms_ ? 1 : generations_.size();
+  for (const Generation& generation : std::span(generations_).last(searched)) {
     if (generation.newest_ms < date_ms) continue;
-    const tree::Node* leaf = nullptr;
+    const tree::Node* leaf = hinted_leaf(nodes, generation.branch, hint);
     for (size_t key = 0; key < found.key; ++key) {
       const Position at{row_keys[key]};
       if (leaf == nullptr || !leaf->covers(at)) leaf = tree::descend(nodes, generation.branch, at);
       is_complete &= leaf != nullptr;
-      const std::optional<tree::Row> row = leaf != nullptr ? leaf->find(at.key) : std::nullopt;
+      if (leaf == nullptr) continue;
+      const std::optional<tree::Row> row =
+          leaf->row_at(leaf->lower_bound(at.key, hint.index), at.key);
       if (row) found = {key, row->value};
     }
   }
@@ -129,12 +142,14 @@ std::optional<IdGenerations::Found> IdGenerations::find_first(
 }
 
 bool IdGenerations::add(tree::Edit& edit, std::span<const tree::Row> rows, FeatureLevel level,
-                        uint64_t now_ms) {
+                        uint64_t now_ms, const RecordHint& hint) {
   Generation& open = generations_.back();
   const tree::Row& first = rows.front();
-  const tree::Node* leaf = tree::descend(edit, open.branch, Position{first.key});
+  const Position at{first.key};
+  const tree::Node* leaf = hinted_leaf(edit, open.branch, hint);
+  if (leaf == nullptr || !leaf->covers(at)) leaf = tree::descend(edit, open.branch, at);
   if (leaf == nullptr) return false;
-  const size_t index = leaf->lower_bound(first.key);
+  const size_t index = leaf->lower_bound(first.key, hint.index);
   const tree::Splice splice{index, leaf->key_is(index, first.key), first};
   if (level < kIdGenerations || rows.size() > 1 ||
       !edit.change_in_place(open.branch, *leaf, splice)) {

@@ -24,6 +24,7 @@
 #include <string>
 #include <vector>
 
+#include "group/logged_write.h"
 #include "proto/group.pb.h"
 #include "tree/edit.h"
 
@@ -48,12 +49,14 @@ class IdGenerations {
     std::string_view value;
   };
   // Finds the first of these rows that exists. Their IDs must have one date.
-  std::optional<Found> find_first(tree::NodeSource& nodes,
-                                  std::span<const std::string> row_keys) const;
+  std::optional<Found> find_first(tree::NodeSource& nodes, std::span<const std::string> row_keys,
+                                  const RecordHint& hint = {}) const;
   // The rows must be of one date, and must live until the edit is committed. `now_ms` is the
   // group's time.
   [[nodiscard]] bool add(tree::Edit& edit, std::span<const tree::Row> rows, FeatureLevel level,
-                         uint64_t now_ms);
+                         uint64_t now_ms, const RecordHint& hint = {});
+  // The root of the generation that takes new rows.
+  NodeId open_root() const { return generations_.back().branch.root; }
 
   // Moves. The ranges are of the keys that were written.
 
@@ -96,6 +99,8 @@ class IdGenerations {
   // Oldest first, so the last is open.
   std::vector<Generation> generations_{1};
   tree::Summary closed_;
+  // The latest date of any closed generation. A later ID is sought in none of them.
+  uint64_t closed_newest_ms_ = 0;
   std::optional<Pass> pass_;
 };
 

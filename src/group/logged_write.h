@@ -30,6 +30,16 @@ struct SessionId {
   bool operator==(const SessionId&) const = default;
 };
 
+// Where the record of a caller's ID was found to belong: in the generation that has this root
+// (id_generations.h). It only spares a search, and may be empty or stale.
+struct RecordHint {
+  NodeId root = kNoNode;
+  NodeId leaf = kNoNode;
+  size_t index = 0;
+
+  bool operator==(const RecordHint&) const = default;
+};
+
 // The fields are those of pb::Write and pb::Command::KeyWrite. It owns none of its bytes.
 struct LoggedWrite {
   static LoggedWrite of(std::string_view key, const pb::Write& write, uint64_t ttl_from_ms = 0);
@@ -58,10 +68,10 @@ struct LoggedWrite {
   // The leaf in which the home found the key's place, if any. It spares the replicas their
   // descents, unless the leaf has split or merged since. It has no bearing on the result.
   NodeId leaf_hint = kNoNode;
-  // The key's lower bound in that leaf, if the leaf still has this version. These are never logged:
-  // a replica finds them just before it applies the write (lookahead.h). No version is zero.
-  uint64_t hinted_version = 0;
-  size_t hinted_index = 0;
+  // These are never logged: a replica finds them just before it applies the write (lookahead.h).
+  // The first is a guess at the key's lower bound in its leaf.
+  size_t index_hint = SIZE_MAX;
+  RecordHint record_hint;
 
   bool has_caller_id() const { return !caller_id.empty(); }
   bool fits_in_batch() const {

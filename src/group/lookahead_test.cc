@@ -1,7 +1,10 @@
 #include "group/lookahead.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include "base/bound.h"
+#include "group/test_ids.h"
 #include "group/testing.h"
 
 namespace roamtree::group {
@@ -43,6 +46,12 @@ TEST(Lookahead, ChangesNoResultAndNoNode) {
   Random random(1);
   BatchReplica<tree::MemoryNodes> plain;
   BatchReplica<ForgetfulNodes> looking;
+  Lookahead ahead(looking.nodes, looking.group);
+  const Bound& pages = **std::ranges::find(
+      Bound::all(), "bound: pages in a generation of request IDs", &Bound::name);
+  pages.set(40);
+  const absl::Cleanup restore = [&] { pages.set(pages.usual()); };
+  std::vector<std::string> ids{""};
   uint64_t sequence = 20;
   for (int round = 0; round < 400; ++round) {
     std::string batch = batch_header(kStartMs);
@@ -55,10 +64,16 @@ TEST(Lookahead, ChangesNoResultAndNoNode) {
           random.chance(0.5) ? key : fmt::format("{:04}", random.below(keys));
       const tree::Branch& branch = plain.group.owned_branches().find({hinted})->branch;
       const NodeId hint = tree::descend(plain.nodes, branch, {hinted})->id();
+      // Half of the writes have a caller's ID, and many of those repeat one.
+      if (random.chance(0.3)) ids.push_back(make_uuid(kStartMs + round / 4, random));
+      const std::string_view id =
+          random.chance(0.5) ? ids[0]
+                             : ids[ids.size() - 1 - random.below(std::min<size_t>(ids.size(), 20))];
       append_to_batch(
           {.key = key,
            .kind = kKinds[random.below(kKinds.size())],
            .value = value,
+           .caller_id = id,
            .session_id = {1 + random.below(round + 1), sequence, sequence - 20, kStartMs},
            .leaf_hint = hint},
           batch);
@@ -70,8 +85,7 @@ TEST(Lookahead, ChangesNoResultAndNoNode) {
     looking.nodes.forget_some(random);
     for (size_t position = 0; position < batch.size(); looking.nodes.load()) {
       BatchReader reader(batch, position);
-      Lookahead ahead(reader, looking.nodes, looking.group.owned_branches(),
-                      looking.group.sessions());
+      ahead.begin(reader);
       for (const LoggedWrite* write = ahead.next(); write != nullptr && looking.apply(*write);
            write = ahead.next()) {
         position = ahead.position();

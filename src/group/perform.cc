@@ -20,12 +20,6 @@ bool condition_holds(const LoggedWrite& write, const std::optional<tree::Row>& r
   return row || (write.kind == pb::Write::PUT && !write.if_present);
 }
 
-size_t index_of(const LoggedWrite& write, const tree::Node& leaf) {
-  const bool is_as_hinted = write.hinted_version != 0 && leaf.version() == write.hinted_version &&
-                            leaf.id() == write.leaf_hint;
-  return is_as_hinted ? write.hinted_index : leaf.lower_bound(write.key);
-}
-
 }  // namespace
 
 bool returns_value(const LoggedWrite& write, const std::optional<tree::Row>& row) {
@@ -52,7 +46,7 @@ bool perform(const LoggedWrite& write, uint64_t now_ms, FeatureLevel level, tree
     return true;
   }
 
-  tree::Splice change{.index = index_of(write, target.leaf)};
+  tree::Splice change{.index = target.leaf.lower_bound(write.key, write.index_hint)};
   std::optional<tree::Row> row = target.leaf.row_at(change.index, write.key);
   change.removes = row.has_value();
   const bool has_expired = row && tree::has_expired(row->expiry, now_ms);

@@ -19,14 +19,20 @@ constexpr size_t kFingerprintBytes = sizeof(uint64_t);
 constexpr size_t kCallerIdBytes = 16;
 
 // A zero byte becomes 0 1, so that 0 0 can end the key and the order of keys is kept.
-std::string escaped(std::string_view key, size_t spare_bytes = 0) {
-  std::string bytes(2 * key.size() + spare_bytes, '\1');
-  size_t size = 0;
+void set_escaped(std::string_view key, std::string& bytes) {
+  bytes.resize(2 * key.size());
+  char* next = bytes.data();
   for (const char byte : key) {
-    bytes[size] = byte;
-    size += byte == '\0' ? 2 : 1;
+    next[0] = byte;
+    next[1] = '\1';
+    next += byte == '\0' ? 2 : 1;
   }
-  bytes.resize(size);
+  bytes.resize(next - bytes.data());
+}
+
+std::string escaped(std::string_view key) {
+  std::string bytes;
+  set_escaped(key, bytes);
   return bytes;
 }
 
@@ -50,9 +56,14 @@ std::string digest_of(const LoggedWrite& write) {
 }  // namespace
 
 std::string row_key(std::string_view key, std::string_view caller_id) {
-  std::string bytes = escaped(key, 2 + caller_id.size());
-  bytes.append(2, '\0').append(caller_id);
+  std::string bytes;
+  set_row_key(key, caller_id, bytes);
   return bytes;
+}
+
+void set_row_key(std::string_view key, std::string_view caller_id, std::string& row_key) {
+  set_escaped(key, row_key);
+  row_key.append(2, '\0').append(caller_id);
 }
 
 std::string further_row_key(std::string row_key, size_t number) {
@@ -77,25 +88,27 @@ uint64_t date_of(std::string_view row_key) {
 
 KeyRange rows_for(const KeyRange& keys) { return {escaped(keys.low), escaped(keys.high)}; }
 
-std::vector<std::string> row_values(const LoggedWrite& write, FeatureLevel level,
-                                    const pb::WriteResult& result) {
+void set_row_values(const LoggedWrite& write, FeatureLevel level, const pb::WriteResult& result,
+                    std::vector<std::string>& rows) {
   const std::string fingerprint = fingerprint_bytes(write, level);
   const std::string& value = result.value();
+  if (value.size() <= kMaxValueBytes) {
+    rows.resize(1);
+    result.AppendPartialToString(&rows.front().assign(fingerprint));
+  } else {
+    rows.clear();
+    pb::WriteResult piece = result;
+    piece.set_further_rows((value.size() - 1) / kMaxValueBytes);
+    for (size_t at = 0; at < value.size(); at += kMaxValueBytes, piece.Clear()) {
+      piece.set_value(value.substr(at, kMaxValueBytes));
+      rows.push_back(fingerprint + serialize(piece));
+    }
+  }
+  if (level < kRequestDigests || write.traits().reach != walk::Reach::kNamedKeys) return;
   // Two messages that are joined parse as one.
   pb::WriteResult digest;
-  if (level >= kRequestDigests && walk::traits_of(write.kind).reach == walk::Reach::kNamedKeys) {
-    digest.set_request_digest(digest_of(write));
-  }
-  if (value.size() <= kMaxValueBytes) return {fingerprint + serialize(result) + serialize(digest)};
-  std::vector<std::string> rows;
-  pb::WriteResult piece = result;
-  piece.set_further_rows((value.size() - 1) / kMaxValueBytes);
-  for (size_t at = 0; at < value.size(); at += kMaxValueBytes, piece.Clear()) {
-    piece.set_value(value.substr(at, kMaxValueBytes));
-    rows.push_back(fingerprint + serialize(piece));
-  }
+  digest.set_request_digest(digest_of(write));
   rows.front() += serialize(digest);
-  return rows;
 }
 
 bool read_result(std::string_view row_value, const LoggedWrite& write, pb::WriteResult& result) {

@@ -24,6 +24,8 @@
 namespace roamtree::group::request_id_table {
 
 std::string row_key(std::string_view key, std::string_view caller_id);
+// The same in a string whose memory is reused.
+void set_row_key(std::string_view key, std::string_view caller_id, std::string& row_key);
 // A result whose value is too long for one row takes several. This is the key of the one with this
 // number, counted from zero, if the first has `row_key`.
 std::string further_row_key(std::string row_key, size_t number);
@@ -34,9 +36,9 @@ uint64_t date_of(std::string_view row_key);
 // The range of the table that holds the records for a range of keys.
 KeyRange rows_for(const KeyRange& keys);
 
-// One for each of the record's rows.
-std::vector<std::string> row_values(const LoggedWrite& write, FeatureLevel level,
-                                    const pb::WriteResult& result);
+// Leaves a value in `rows` for each of the record's rows.
+void set_row_values(const LoggedWrite& write, FeatureLevel level, const pb::WriteResult& result,
+                    std::vector<std::string>& rows);
 // False if the row records some other request than this one.
 bool read_result(std::string_view row_value, const LoggedWrite& write, pb::WriteResult& result);
 // The same row's value, with its result changed.

@@ -29,19 +29,17 @@ constexpr size_t kSlicesPerSessionBound = 8;
 
 // The row that says that this call of a write with a caller's ID was cancelled. The nonce changes
 // only the ID's last bytes, and so not its date.
-std::string row_key_of_cancellation(const LoggedWrite& write) {
-  std::string row_key = request_id_table::row_key(write.key, write.caller_id);
+void make_key_of_cancellation(const LoggedWrite& write, std::string& row_key) {
   char* last_bytes = &row_key[row_key.size() - sizeof write.nonce];
   tree::put_fixed(last_bytes, tree::load<uint64_t>(last_bytes) ^ write.nonce);
-  return row_key;
-}
-
-std::string row_key_of(const LoggedWrite& write) {
-  return write.kind == pb::Write::CANCEL ? row_key_of_cancellation(write)
-                                         : request_id_table::row_key(write.key, write.caller_id);
 }
 
 }  // namespace
+
+void set_record_key(const LoggedWrite& write, std::string& row_key) {
+  request_id_table::set_row_key(write.key, write.caller_id, row_key);
+  if (write.kind == pb::Write::CANCEL) make_key_of_cancellation(write, row_key);
+}
 
 uint64_t request_date_ms(const LoggedWrite& write) {
   return write.has_caller_id() ? uuid_time_ms(write.caller_id) : write.session_id.created_ms;
@@ -85,7 +83,8 @@ Usage RetryRecords::request_id_table_usage() const {
 
 void RetryRecords::prefetch(tree::NodeSource& nodes, const LoggedWrite& write) const {
   if (!write.has_caller_id()) return;
-  const std::string row_key = row_key_of(write);
+  std::string row_key;
+  set_record_key(write, row_key);
   table_.find_first(nodes, {&row_key, 1});
 }
 
@@ -97,8 +96,11 @@ RetryRecords::Lookup RetryRecords::find(tree::NodeSource& nodes, const LoggedWri
     return Lookup::kFound;
   }
 
-  const std::array keys{row_key_of(write), row_key_of_cancellation(write)};
-  const std::optional<IdGenerations::Found> row = table_.find_first(nodes, keys);
+  auto& keys = sought_keys_;
+  set_record_key(write, keys[0]);
+  keys[1] = keys[0];
+  if (write.kind != pb::Write::CANCEL) make_key_of_cancellation(write, keys[1]);
+  const std::optional<IdGenerations::Found> row = table_.find_first(nodes, keys, write.record_hint);
   if (!row) return Lookup::kNodeMissing;
   if (row->key != 0) return row->key == keys.size() ? Lookup::kAbsent : Lookup::kCancelled;
   RT_REACHED("home: a caller's ID was retried");
@@ -145,7 +147,8 @@ std::optional<bool> RetryRecords::is_cancelled(tree::NodeSource& nodes,
                                                const LoggedWrite& write) const {
   if (write.nonce == 0) return false;
   if (!write.has_caller_id()) return is_acknowledged(write);
-  const std::string key = row_key_of_cancellation(write);
+  std::string key = request_id_table::row_key(write.key, write.caller_id);
+  make_key_of_cancellation(write, key);
   const std::optional<IdGenerations::Found> row = table_.find_first(nodes, {&key, 1});
   return row ? std::optional(row->key == 0) : std::nullopt;
 }
@@ -201,14 +204,15 @@ bool RetryRecords::record(tree::Edit& edit, const LoggedWrite& write, const pb::
   }
 
   const uint64_t expiry_ms = request_date_ms(write) + config_.retention_ms();
-  row_values_ = request_id_table::row_values(write, level_, result);
+  request_id_table::set_row_values(write, level_, result, row_values_);
   row_keys_.resize(row_values_.size());
+  set_record_key(write, row_keys_[0]);
   absl::InlinedVector<tree::Row, 1> rows;
   for (size_t row = 0; row < row_values_.size(); row++) {
-    row_keys_[row] = request_id_table::further_row_key(row_key_of(write), row);
+    if (row != 0) row_keys_[row] = request_id_table::further_row_key(row_keys_[0], row);
     rows.push_back({row_keys_[row], row_values_[row], expiry_ms});
   }
-  return table_.add(edit, rows, level_, now_ms);
+  return table_.add(edit, rows, level_, now_ms, write.record_hint);
 }
 
 uint64_t RetryRecords::pages_in_slice(uint64_t pages_of_rows) const {

@@ -58,6 +58,7 @@
 // have no fingerprints.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -79,6 +80,8 @@ inline constexpr uint64_t kUsualRequestIdTableBytes = uint64_t{2} << 30;
 
 // The date in a write's request ID, of either kind.
 uint64_t request_date_ms(const LoggedWrite& write);
+// For a write with a caller's ID: the key of its record in the request ID table.
+void set_record_key(const LoggedWrite& write, std::string& row_key);
 
 // How many bytes one kind of record takes, and how many it may take.
 struct Usage {
@@ -195,6 +198,8 @@ class RetryRecords {
   // The rows of the latest record, which its edit points into.
   std::vector<std::string> row_keys_;
   std::vector<std::string> row_values_;
+  // Only so that `find` need allocate nothing.
+  mutable std::array<std::string, 2> sought_keys_;
 };
 
 }  // namespace roamtree::group

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "group/group.h"
+#include "group/lookahead.h"
 #include "home/home.h"
 #include "home/move/history_check.h"
 #include "home/move/history_witness.h"
@@ -62,6 +63,7 @@ class GroupStateMachine final : public replica::StateMachine {
 
   replica::Replica& replica_;
   group::Group group_;
+  group::Lookahead lookahead_{replica_.nodes(), group_};
   HistoryCheck history_check_{replica_, group_};
   HistoryWitness history_witness_{replica_, group_};
   std::unique_ptr<Home> home_;

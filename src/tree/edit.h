@@ -72,6 +72,7 @@ class Edit final : public NodeSource {
   // Reads a node as this edit has left it. The pointer is valid until an operation that changes the
   // node has ended.
   const Node* get(NodeId id) override { return nodes_.get(id); }
+  const Node* peek(NodeId id) override { return nodes_.peek(id); }
 
   // A branch with no rows.
   Branch create(KeyRange range);

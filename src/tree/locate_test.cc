@@ -31,6 +31,10 @@ TEST(Search, RanksKeysAsTheirBytesCompare) {
       const std::string key = prefix + awkward_key(random);
       const auto at_or_below = std::distance(keys.begin(), keys.upper_bound(key));
       ASSERT_EQ(leaf->lower_bound(key), std::distance(keys.begin(), keys.lower_bound(key)));
+      for (const size_t guess : {size_t{0}, leaf->count(), leaf->lower_bound(key) - 1,
+                                 leaf->lower_bound(key), leaf->lower_bound(key) + 1}) {
+        ASSERT_EQ(leaf->lower_bound(key, guess), leaf->lower_bound(key));
+      }
       ASSERT_EQ(leaf->floor({key}).value_or(-1), at_or_below - 1);
     }
   }

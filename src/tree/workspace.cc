@@ -19,6 +19,11 @@ const Node* Workspace::get(NodeId id) {
   return found->second.get();
 }
 
+const Node* Workspace::peek(NodeId id) {
+  const auto found = changed_.find(id);
+  return found == changed_.end() ? source_.peek(id) : found->second.get();
+}
+
 const Node* Workspace::write(NodeRef node) {
   const Node* written = node.get();
   work_bytes_ += written->size();

@@ -17,6 +17,7 @@ class Workspace final : public NodeSource {
   Workspace(NodeSource& source, Counters counters, size_t node_limit);
 
   const Node* get(NodeId id) override;
+  const Node* peek(NodeId id) override;
   size_t node_limit() const { return node_limit_; }
 
   NodeId new_id() { return NodeId{counters_.next_node++}; }
