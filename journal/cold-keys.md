@@ -51,7 +51,8 @@ Percent of the three cores, in the last row's runs.
 | `uniform` | 33 | 4 | 12 | 5 | 7 | 9 | 4 | 26 |
 | `onsale` | 12 | 0 | 6 | 3 | 5 | 14 | 11 | 49 |
 
-With 5 million keys, checkpoints, reads and checks took 3% of `onsale`'s time, and not 20. On three servers that is the whole loss, and no stall or imbalance was seen.
+With 5 million keys, checkpoints, reads and checks took 3% of `onsale`'s time, and not 20. That accounts for the loss on three servers.
+One run did stall, just after an overload of `uniform`: two servers reported waits of 5 s and handed their groups over, and almost nothing was served for 11 s. The shared disk is suspected, but that was not traced.
 
 ## What failed, or was left
 
@@ -60,6 +61,6 @@ With 5 million keys, checkpoints, reads and checks took 3% of `onsale`'s time, a
 | Pacing only while over three quarters of the bound | The writes that had waited took all that a checkpoint freed at once, and then crawled: the longest wait was still 369 ms. So pacing goes on for as long as it slows anybody |
 | Passing probation by a use in the second half of the stay | While the cache had only hits, nothing moved through the queue, so the hottest nodes had no late use and a scan took them all. Turns of use are counted instead |
 | Finding each write's branch ahead of time too | It overlapped nothing, and cost a second search |
-| A list of spare blocks for nodes | Not built. The allocator is under 1% of the profile, and the list would hide a use after free from the sanitizers. Larger slabs gave 32.0 µs against 32.5, which is noise |
+| A list of spare blocks for nodes | Not built. The allocator is about 1% of the profile, and the list would hide a use after free from the sanitizers. Larger slabs gave 32.0 µs against 32.5, which is noise |
 | Copying from a memory map | Not built. The trial gave 9% more, but a page that has left the kernel's cache would block the loop for as long as the disk hangs, and nothing can tell beforehand |
 | Loading a write's leaf by its hint | The leaf may have been freed since the last checkpoint, and the store would still have it |

@@ -50,6 +50,13 @@ A first comparison, of 25 s, showed no difference at all.
 | **IDs** | 67, 52, 51, 48, 39% |
 | **IDs, 32 keys,** which did not move before | 44, 31, 31, 31, 31% |
 
+## One search for a batch's records
+
+A write descended the open generation twice, searched its leaf three times, and allocated eight strings. Now the places of sixteen records are [sought together](../src/group/lookahead.h), once. No result and no stored byte changes.
+**It gained less than was hoped.** Three servers with one core each were offered 600,000 a second of `onsale --holds --request-ids`, in two alternating pairs on a crowded machine.
+Searching, applying and the cache took 47 and 45% of their cores before, and 43 and 39% after. They served 577,000 and 548,000 before, and 560,000 and 601,000 after.
+At 350,000 a second, where a batch has only a few writes, the gain was about 1%. The misses of a descent are still there, and overlap only in long batches.
+
 ## What remains
 
 Every such write is logged, and one that may meet a hold first waits for a majority's clocks, so its median is twice a plain write's. Applying is 22% of the servers' time, and about half of that is the table, mostly cache misses in a
