@@ -257,5 +257,19 @@ TEST(ChooseTopology, ASmallClustersGapFollowsWhatItsPacketsCost) {
   }
 }
 
+TEST(ChooseTopology, LeadersAreGatheredOnlyWhereThatSavesManyLinks) {
+  for (const auto& [size, relays, gathers] :
+       {std::tuple(6, 2, false), {12, 4, false}, {30, 5, true}}) {
+    std::vector<TopologyServer> servers(size, {.packet_cost = 50us});
+    for (size_t i = 0; i < servers.size(); i++) servers[i].id = PeerId{i + 1};
+    pb::Topology topology;
+    topology.mutable_setting()->set_relays(relays);
+    for (const Stillness stillness : {Stillness::kJustChanged, Stillness::kSettled}) {
+      topology = choose_topology(topology, servers, {.clients = 100}, stillness, {});
+      EXPECT_EQ(topology.gather_leaders(), gathers) << size;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace roamtree::balance
