@@ -14,6 +14,9 @@ constexpr size_t kSliversPerNode = 3;
 // slice.
 constexpr float kWidestGap = 0.25F;
 
+// A take that meets a boundary makes one more logged visit, and frees its first home of none.
+constexpr float kVisitsPerCutTake = 2;
+
 // A sample, and where it fell in the tree.
 struct Hit {
   std::string key;
@@ -21,6 +24,7 @@ struct Hit {
   const tree::Node* leaf = nullptr;
   const tree::Node* parent = nullptr;
   size_t child = 0;
+  bool is_take = false;
 };
 
 // The keys at which a boundary would cut a scan, as far as its first leaf tells. A scan that has
@@ -42,6 +46,11 @@ KeyRange crossed_by(const balance::Sample& sample, const tree::Node& leaf) {
   const std::string end = last.empty() ? last : successor_of(last);
   return {scan.has_come_far ? sample.key : successor_of(sample.key),
           std::string(lower_high(end, scan.bound))};
+}
+
+// Every take begins at the low end of its range, and in time the rows before any boundary are gone.
+KeyRange crossed_by_take(const balance::Sample& take) {
+  return {take.scan->has_come_far ? take.key : successor_of(take.key), take.scan->bound};
 }
 
 // Adds the home's samples to the heat, and returns them in order.
@@ -67,7 +76,12 @@ std::vector<Hit> locate(const Home& home, const balance::Round& round, Situation
       hit.child = hit.parent->child_index(at);
     }
     situation.heat.add(hit.key, hit.work);
-    if (sample.scan) situation.heat.add_crossing(crossed_by(sample, *leaf), hit.work);
+    hit.is_take = sample.scan && sample.is_write;
+    if (hit.is_take) {
+      situation.heat.add_crossing(crossed_by_take(sample), kVisitsPerCutTake * hit.work);
+    } else if (sample.scan) {
+      situation.heat.add_crossing(crossed_by(sample, *leaf), hit.work);
+    }
   }
   std::ranges::stable_sort(hits, {}, &Hit::key);
   return hits;
@@ -80,7 +94,8 @@ std::optional<size_t> leaves_between(const Hit& left, const Hit& right) {
   return left.parent->count() - left.child - 1 + right.child;
 }
 
-// Adds a piece for the leaf that all these hits are in or, if it is too hot, one for each key.
+// Adds a piece for the leaf that all these hits are in or, if it is too hot, one for each key. A
+// queue begins a piece of its own, since the leaf may also hold the tail of the queue before it.
 void add_leaf(std::span<const Hit> hits, float most_per_leaf, Situation& situation) {
   const tree::Node& leaf = *hits.front().leaf;
   std::vector<Situation::Piece>& pieces = situation.pieces;
@@ -89,8 +104,8 @@ void add_leaf(std::span<const Hit> hits, float most_per_leaf, Situation& situati
                     .pages = static_cast<float>(leaf.pages())});
   float work = 0;
   for (const Hit& hit : hits) work += hit.work;
-  if (work <= most_per_leaf) return;
   for (size_t index = 1; index < hits.size(); index++) {
+    if (work <= most_per_leaf && !hits[index].is_take) continue;
     const std::string& key = hits[index].key;
     if (key == hits[index - 1].key || key.size() > kMaxKeyBytes) continue;
     pieces.back().range.high = key;
