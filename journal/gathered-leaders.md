@@ -1,5 +1,7 @@
 # Gathered leaders
 
+[A small cluster no longer gathers them](small-clusters-spread.md).
+
 While the topology has relays, all the groups of one set of members are led by one of them. That makes a third as many links.
 The leader is not a relay, and keeps off a machine that has another busy server or whose host takes much of its time.
 One loop does this and the spreading that it replaces: each group goes to its cheapest member, until none moves (`balance/leaders.cc`).
