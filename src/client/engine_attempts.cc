@@ -83,10 +83,7 @@ void Engine::launch(PendingCall& pending) {
                     prefixes->explain_refusal("write '" + escape(key) + "'"));
     }
   }
-  if (directory_.known()) {
-    pending.call->drop_ended_rows(discovery_.cluster_time(),
-                                  directory_.get().feature_level() >= raw(kCarefulLoads));
-  }
+  if (directory_.known()) pending.call->drop_ended_rows(discovery_.cluster_time());
   if (pending.call->is_empty()) return finish(pending, Outcome::kDone, "");
   if (!directory_.known()) {
     if (!discovery_.finds_two_clusters())
@@ -95,9 +92,7 @@ void Engine::launch(PendingCall& pending) {
   }
   discovery_.keep_fresh();
   pending.name_by(drawn_);
-  if (directory_.get().feature_level() >= raw(kNonces)) {
-    pending.nonce = std::max<uint64_t>(drawn_ + pending.serial, 1);
-  }
+  pending.nonce = std::max<uint64_t>(drawn_ + pending.serial, 1);
   begin_request(pending);
 }
 
@@ -141,7 +136,7 @@ void Engine::attempt(PendingCall& pending) {
   // A cancellation has the request ID and the nonce of another call.
   const bool is_cancellation = continuation_.write().nonce() != 0;
   if (is_closing_ && !is_cancellation) return give_up(pending);
-  if (directory_.get().feature_level() < raw(traits.level) && pending.write.in_doubt.empty()) {
+  if (directory_.highest_level() < traits.level && pending.write.in_doubt.empty()) {
     return finish_below_level(pending, traits.level);
   }
   if (!settings_.may_write && (traits.changes_state || continuation_.has_forecast())) {
