@@ -31,6 +31,10 @@ TEST(Search, RanksKeysAsTheirBytesCompare) {
       const std::string key = prefix + awkward_key(random);
       const auto at_or_below = std::distance(keys.begin(), keys.upper_bound(key));
       ASSERT_EQ(leaf->lower_bound(key), std::distance(keys.begin(), keys.lower_bound(key)));
+      for (const size_t guess : {size_t{0}, leaf->count(), leaf->lower_bound(key) - 1,
+                                 leaf->lower_bound(key), leaf->lower_bound(key) + 1}) {
+        ASSERT_EQ(leaf->lower_bound(key, guess), leaf->lower_bound(key));
+      }
       ASSERT_EQ(leaf->floor({key}).value_or(-1), at_or_below - 1);
     }
   }
@@ -58,14 +62,15 @@ TEST(Locate, FindsWhatSingleDescentsDoInTreesOfDifferentHeights) {
   }
 }
 
-TEST(Locate, BeginsNoLoad) {
+TEST(Locate, BeginsToLoadAMissingNodeAndNamesIt) {
   TestTree tree;
   tree.load(pack_held_seats(0, 1000));
   NoLeaves source(tree.nodes);
   std::array descents = {Descent{&source, tree.branch.root, "key"}, Descent{}};
   locate(descents);
   EXPECT_EQ(descents[0].place.leaf, nullptr);
-  EXPECT_TRUE(source.asked.empty());
+  EXPECT_EQ(source.asked, std::set{descents[0].missing});
+  EXPECT_EQ(descents[1].missing, kNoNode);
 }
 
 }  // namespace
