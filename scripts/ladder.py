@@ -14,7 +14,7 @@ MISSES_IN_A_ROW = 2
 FIRST_LONG_RUN, FALL, MOST_LONG_RUNS = 1.1, 0.95, 12
 
 # Takes a rate and its seconds, and returns what `roamtree-bench run --json` printed.
-Offer = Callable[[float, float], dict]
+Offer = Callable[[float, int], dict]
 
 
 def is_borne(result: dict, limit_ms: float) -> bool:
@@ -24,7 +24,7 @@ def is_borne(result: dict, limit_ms: float) -> bool:
     return not result["errors"] and not result["wrong_answers"] and p50_ms <= limit_ms
 
 
-def highest_borne(offer: Offer, rate: float, seconds: float, limit_ms: float) -> float:
+def highest_borne(offer: Offer, rate: float, seconds: int, limit_ms: float) -> float:
     """Climbs from `rate` in short steps, and then descends until a rate holds for `seconds`.
 
     Returns zero if none does. Otherwise the last run was at that rate.

@@ -184,11 +184,12 @@ def fair_rate(trial: Trial) -> Measured:
 def borne(trial: Trial) -> Measured:
     results: list[dict] = []
 
-    def offer(rate: float, seconds: float) -> dict:
+    def offer(rate: float, seconds: int) -> dict:
         results.append(trial.run({"--rate": [int(rate)], "--seconds": [seconds]}))
         return results[-1]
 
-    rate = highest_borne(offer, *(float(trial.flags[name][0]) for name in ("--rate", "--seconds", "--p99-ms")))
+    [first_rate], [seconds], [limit_ms] = (trial.flags[name] for name in ("--rate", "--seconds", "--p99-ms"))
+    rate = highest_borne(offer, float(first_rate), int(seconds), float(limit_ms))
     return results[-1], {"borne": rate, "wrong": sum(result["wrong_answers"] for result in results)}
 
 
@@ -203,7 +204,7 @@ PART_OF_THE_FLEET = ("--servers 6 --keys 100000000 --clients 100 --tls --rtt-ms 
 
 ROWS = {
     "main-job": Row("The rate borne on onsale, with 50 million keys on each server",
-                    f"{PART_OF_THE_FLEET} --rate 250000", "borne", borne, server_cores=6),
+                    f"{PART_OF_THE_FLEET} --rate 200000", "borne", borne, server_cores=6),
     "capacity": Row("Capacity on onsale", f"{DENSE} {SEARCH}", "capacity"),
     "busy": Row("Latency at 850,000", f"{DENSE} --rate 850000", "lookup_p50_ms"),
     "idle": Row("Latency of an idle cluster", "--servers 12 --clients 1 --rate 500 --batch-ms 0",
