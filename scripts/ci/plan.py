@@ -27,6 +27,10 @@ OTHER_KINDS_OF_RUN = """
     lasting-death lasting-hung-disk lasting-full-disk lasting-cut-link lasting-one-way-cut
     lasting-deafness lasting-muteness lasting-loss-of-large-packets""".split()
 
+# With the address sanitizer these take many minutes, so they start before the other stories.
+LONG_STORIES = ("HoldsOnFullDisks.KnownIssueCanEachBeReadAsItEnds",
+                "Background.FourTimesTheServersHaveNoMoreBackgroundWorkEach")
+
 # The layers whose unit tests use real sockets and clocks.
 TIMED_LAYERS = "(net|client|monitor)$"
 PYTEST_PACKAGES = ("peers", "package", "processes")
@@ -37,8 +41,9 @@ def ctest(folder: str, only: str = "", without: str = "$^", prefix: str = "") ->
     def commands() -> dict[str, str]:
         listing = subprocess.check_output(["ctest", "--test-dir", folder, "--show-only=json-v1"], text=True)
         jobs = {}
-        # The higher layers come last, and their tests take longest.
-        for test in reversed(json.loads(listing[listing.index("{"):])["tests"]):
+        tests = json.loads(listing[listing.index("{"):])["tests"]
+        # The stories are in so many parts that each is short.
+        for test in sorted(tests, key=lambda test: str(test["name"]).startswith("sim_")):
             if re.match(only, test["name"]) and not re.match(without, test["name"]):
                 properties = {entry["name"]: entry["value"] for entry in test["properties"]}
                 command = ["env", "-C", properties["WORKING_DIRECTORY"], *properties.get("ENVIRONMENT", []),
@@ -58,6 +63,11 @@ def other_seeds() -> dict[str, str]:
 def sanitized_seeds() -> dict[str, str]:
     return {str(first): f"with_short_stacks build/address/bin/roamtree-sim --jobs 1 --seed {first} --runs 4"
             for first in SANITIZED_SEEDS[::4]}
+
+
+def long_stories() -> dict[str, str]:
+    return {story: f"with_short_stacks env -C build/address/tools/sim ./sim_test --gtest_filter={story}"
+            for story in LONG_STORIES}
 
 
 def planted_units() -> dict[str, str]:
@@ -83,20 +93,22 @@ def steps() -> list[Step]:
 
         build("address_raft", "build_address raft_test", 6, 0),
         build("last", f"build_release {LAST_RELEASE} build/last", 10, 1),
-        build("plain", "build_plain all wheel", 24, 2.5),
+        build("plain", "build_plain all wheel", 24, 2),
         Step("address_raft", "address", ctest("build/address/src/raft", prefix="with_short_stacks"),
              ("build_address_raft",), limit_minutes=50),
-        build("address", "build_address", 20, 6, after="build_address_raft"),
+        build("address", "build_address", 20, 7, after="build_address_raft"),
         build("thread", "build_thread", 12, 2),
-        build("planted", "build_planted roamtree-sim raft_test store_test", 8, 1),
+        build("planted", "build_planted roamtree-sim raft_test store_test", 8, 0.5),
         build("fuzz", "build_fuzz fuzzers", 8, 2, packages=("clang",)),
 
+        Step("address_long_stories", "address", long_stories, address, limit_minutes=40),
+        # The layers that are left out start no thread.
+        Step("thread_units", "thread", ctest("build/thread", without=f"balance|group|raft|{TIMED_LAYERS}"), thread,
+             limit_minutes=40),
         Step("seeds", "simulator", f"simulate plain --seed 1 --runs {SEEDS} --require-probes", plain, 12),
         Step("planted_bugs", "planted", "check_planted_bugs", ("build_planted",), 6),
-        Step("address_units", "address",
-             ctest("build/address", without=f"raft|{TIMED_LAYERS}", prefix="with_short_stacks"), address),
-        # The layers that are left out start no thread.
-        Step("thread_units", "thread", ctest("build/thread", without=f"balance|group|raft|{TIMED_LAYERS}"), thread),
+        Step("address_units", "address", ctest("build/address", without=f"raft|{TIMED_LAYERS}",
+             prefix=f"GTEST_FILTER=-{':'.join(LONG_STORIES)} with_short_stacks"), address),
         Step("planted_units", "planted", planted_units, ("build_planted",)),
         Step("plain_units", "unit", ctest("build/plain", without=TIMED_LAYERS), plain),
         Step("address_seeds", "address", sanitized_seeds, address),
