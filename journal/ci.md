@@ -129,3 +129,18 @@ At a load of 110 on 24 cores, 1,091 tests of real processes passed. Three of the
 
 `test_a_slow_disk_is_relieved_of_its_groups` once failed at a load of 160, and that output is gone. It passed in the run above.
 A server hands a group over only to a member that has not itself waited 20 ms or more in the last minute, and at such a load all may have. That is a reading of the code, not a trace. The test is unchanged, and now has cores of its own.
+
+### The first whole run
+
+It passed in 35 minutes, from a nearly cold cache. For its first 15 the machine had a load of 80 from other work. Its jobs took 733 minutes of processor time, which is 23 on 32 cores. The builds took 13 GB.
+
+| | Processor minutes |
+|---|---|
+| Builds: address, plain, thread, fuzzers, planted bugs | 81, 49, 30, 24, 15 |
+| Unit tests and stories: address, thread, plain | 181, 35, 22 |
+| Seeds: plain, address, planted bugs | 77, 10, 15 |
+| Real processes: plain, thread, address | 70, 35, 22 |
+| Each source alone; clang-tidy | 36; 26 |
+
+A warm cache saves the builds and the parsing of each source, 235 minutes. The tests of real processes took 507, 183 and 159 s, one after another. Both put a warm run at about 16 minutes.
+In its last three minutes, only three or four jobs ran: one story takes 582 s with the address sanitizer, and `check` and `replica` over eight minutes with the thread sanitizer. Those now start first.
