@@ -30,4 +30,4 @@ The upgrade's test that the level rose had asked for level 7, which 0.8.0 has al
 
 - Nothing in the store, the home or the removal of old programs. A cluster of 0.8.0 that was held at level 6 was also upgraded by hand, one server at a time, and kept its rows and its hold.
 - The gateway's [rounds](rounds-on-a-hot-key.md) kept less order on a far key than 0.8.0 does. That was narrowed to long queues, and the changelog names it.
-- `BusyServers.ComeToRestNearTheirCapacity` is less strict than it was: it has no writes, and allows 8 s to settle where it allowed 2. It should charge a write at every replica, and have its writes back.
+- `BusyServers.ComeToRestNearTheirCapacity` had been made less strict: it had no writes, and allowed 8 s to settle where it had allowed 2. That was undone. It should charge a write at every replica.
