@@ -169,6 +169,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [attempts-to-break-measured-time](attempts-to-break-measured-time.md) | Early ends that the first version of measured time still had |
 | [attempts-to-break-purchases](attempts-to-break-purchases.md) | The new operations at their limits, with TLS, and in an upgrade |
 | [promises](promises.md) | Every promise, and what a check on real processes found after the fixes |
+| [published-figures-of-0.7.0](published-figures-of-0.7.0.md) | One machine and a quiet fleet, before losing writes were logged |
 | [figures-of-0.2.0-on-a-fleet](figures-of-0.2.0-on-a-fleet.md) | The peak, faults and growth on 100 machines, before confirmed reads |
 | [figures-of-0.2.0-on-one-machine](figures-of-0.2.0-on-one-machine.md) | The same release beside etcd and Redis, with holds, and with more data than memory |
 | [policies-earlier](policies-earlier.md) | The six policies, before mirrors |

@@ -94,7 +94,7 @@ There was no error at either rate. The differences at 2.5M in the first four row
 
 ## The fourth fleet: ea836b2
 
-[The manual](../docs/performance.md#a-fleet) has its runs, all of which are listed there. They ran in the order: cold start, 1.5M, 3M, the floors, 2M, 4.5M, `drop`, the zone, 6M, and then 72a7bf6, after a warm-up.
+[The manual](published-figures-of-0.7.0.md#a-fleet) has its runs, all of which are listed there. They ran in the order: cold start, 1.5M, 3M, the floors, 2M, 4.5M, `drop`, the zone, 6M, and then 72a7bf6, after a warm-up.
 Since the third fleet there were links that take turns, spinning, later takeovers, fewer moves, and leaders that leave their neighbours. Their own shares are not known, and the machines were others.
 
 - Leaders were taken for stalled 7 times in six minutes, against 294. The directory changed 55 times in five, against about 120.

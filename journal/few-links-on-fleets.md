@@ -56,7 +56,7 @@ A leader with 12,000 operations a second was 62% busy, and one with 173,000 was 
 
 ## The third fleet, at ef6035b
 
-[The manual](../docs/performance.md#a-fleet) has the main runs. Some of these machines lacked AVX-512, and a relay at 150,000 a second was 84% busy, against 57% on the second fleet.
+[The manual](published-figures-of-0.7.0.md#a-fleet) has the main runs. Some of these machines lacked AVX-512, and a relay at 150,000 a second was 84% busy, against 57% on the second fleet.
 
 | Rate | Run | p50 | p99 | |
 |---|---|---|---|---|

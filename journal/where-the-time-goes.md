@@ -89,3 +89,25 @@ The usual measurement on one machine has 5 million keys on each server, which fi
 At saturation a call of `uniform` cost these servers about 40 µs more with the larger index, which would explain most of `onsale`'s loss. But that is twice what a profile of three servers found, and the rest is not traced.
 
 At 12M a second the cold tenth is 1.2M, which is about all that `uniform` reaches on the fleet. So cheap hot calls alone cannot get there.
+
+## Release 0.9.0, on one machine
+
+It has [three mended measures of load](three-blind-spots.md), [cheaper cold keys](cold-keys.md), and no gathering of leaders in small clusters. It bears about a fifth more than 0.8.0. The fleet has not run it.
+Each table is of one quiet machine, on which the two builds took turns. Rates are in thousands a second.
+
+| `scripts/measure --row main-job`, held for 65 s | Borne | Servers' µs for a call | Clients' | Packets that servers send for a call | The load, in seconds |
+|---|---|---|---|---|---|
+| 0.8.0 | 372, 335, 328 | 13.3, 14.9, 15.0 | 13.2, 15.6, 13.8 | 0.08 to 0.10 | 44 to 46 |
+| 0.9.0 | 412, 412, 403 | 11.9, 12.6, 12.8 | 11.4, 12.8, 12.7 | 0.07 | 47 |
+
+The first two runs of 0.9.0 bore the first long run that was tried, so they may understate it. In its third, 424 had 4,446 failed calls. Both builds failed two steps in a row at 449 and 539, or at 539 and 647.
+
+| Only the three measures and the first change to cold reads (e27cd1d2), in steps of 6 s | `onsale` | `uniform` |
+|---|---|---|
+| 0.8.0 | 311, 311, 311 | 83, 100, 100 |
+| With those | 448, 311, 373 | 119, 119, 100 |
+
+**A wrong guess** was that cold reads would gain here what they gained on three saturated servers, which was 42 to 78% for `uniform`. In one profile of this shape, cold keys were 13 of a call's 42 µs.
+Most of the rest is paid for each packet, turn and sync: 100 clients on six servers make batches of about fifteen calls. So besides cheaper calls, this shape needs fewer and fuller packets.
+
+A first attempt at the long runs was lost, since the script gave the benchmark its seconds as `65.0`. The host of that machine was also taking much of its time.
