@@ -1,5 +1,6 @@
 """Data directories and backups of every earlier feature level open whole. See old_clusters.py."""
 
+import tempfile
 import time
 
 import pytest
@@ -13,6 +14,17 @@ pytestmark = pytest.mark.parametrize("commit", COMMITS)
 
 # Where a backup states its version, and the version that has the dates of request IDs.
 VERSION_AT, WITH_DATES = 16, 2
+
+
+@pytest.fixture(autouse=True)
+def own_restart_tokens(monkeypatch):
+    """A token goes with its lock's inode, which another test's copy of the archive may have had.
+
+    The servers would then rightly take these disks for old copies.
+    """
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        monkeypatch.setenv("RUNTIME_DIRECTORY", folder)
+        yield
 
 
 @pytest.fixture
