@@ -31,7 +31,7 @@ inline constexpr FeatureLevel kFirstFeatureLevel{0};
 inline constexpr FeatureLevel kOldestFeatureLevel{3};
 inline constexpr char kOldestRelease[] = "0.4.0";
 // The newest that this program knows.
-inline constexpr FeatureLevel kNewestFeatureLevel{8};
+inline constexpr FeatureLevel kNewestFeatureLevel{9};
 
 // The format number for files that programs below `level` must refuse. A program refuses any format
 // number above its own.
@@ -127,6 +127,9 @@ inline constexpr FeatureLevel kRepacking{7};
 
 // Whoever ships a read may ask a follower to confirm its home (walk/witnesses.h).
 inline constexpr FeatureLevel kWitnesses{5};
+
+// Clients send calls in sections (net/section.h).
+inline constexpr FeatureLevel kFlatCalls{9};
 
 // The directory names relays and a gap for links (balance/topology.h).
 inline constexpr FeatureLevel kTopology{5};

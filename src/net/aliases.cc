@@ -20,6 +20,10 @@ void Aliases::apply(const Principal& principal, pb::Continuation& continuation) 
   id.set_session(session_.alias_of(principal, id.session()));
 }
 
+void Aliases::apply(const Principal& principal, CallHeader& header) {
+  if (header.has_session != 0) header.session = session_.alias_of(principal, header.session);
+}
+
 uint64_t Aliases::Latest::alias_of(const Principal& principal, uint64_t claimed) {
   if (alias != 0 && claim == claimed) return alias;
   std::string text = fmt::format("{} {} {}", claimed, name_of(principal.role), principal.name);

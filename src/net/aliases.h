@@ -9,6 +9,7 @@
 #include <cstdint>
 
 #include "base/roles.h"
+#include "net/section.h"
 #include "proto/packet.pb.h"
 
 namespace roamtree::net {
@@ -16,9 +17,11 @@ namespace roamtree::net {
 // Each link has its own Aliases.
 class Aliases {
  public:
-  // These replace the IDs by which a sender names itself: in its packet, and in each continuation.
+  // These replace the IDs by which a sender names itself: in its packet, and in each continuation
+  // or section.
   void apply(const Principal& principal, pb::Packet& packet);
   void apply(const Principal& principal, pb::Continuation& continuation);
+  void apply(const Principal& principal, CallHeader& header);
 
  private:
   // An honest client makes only one claim of each kind, so one hash lasts as long as its link.

@@ -165,6 +165,24 @@ bool PacketOpener::for_each_continuation(absl::FunctionRef<void(pb::Continuation
   return parsed;
 }
 
+bool PacketOpener::for_each_call_section(absl::FunctionRef<void(CallSection&)> take) {
+  CallSection section{.sender = PeerId{incoming_.packet().sender()}};
+  for (FieldReader field(incoming_.call_sections()); field.next();) {
+    if (field.tag() != bytes_tag(pb::Packet::kCallSectionsFieldNumber)) continue;
+    const auto state = links_.find(incoming_from_);
+    if (state == links_.end()) return false;
+    if (!read_section(field.bytes(), section)) {
+      reject(incoming_from_, "a section with a malformed header");
+      return false;
+    }
+    if (state->second.restricted) {
+      state->second.aliases.apply(*state->second.restricted, section.header);
+    }
+    take(section);
+  }
+  return true;
+}
+
 void PacketOpener::reject(LinkId from, std::string_view what) {
   // A client keeps quiet: the default logger would write into its program's output.
   if (!address_.empty() && may_warn()) {

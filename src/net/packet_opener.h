@@ -18,6 +18,7 @@
 #include "flow/meter.h"
 #include "net/parse_packet.h"
 #include "net/peers.h"
+#include "net/section.h"
 
 namespace roamtree::net {
 
@@ -64,6 +65,7 @@ class PacketOpener : public Peers {
   // from its argument. At a malformed message these close the link, and return false.
   bool for_each_reply(TakeReply take, std::optional<PassReply> pass = {});
   bool for_each_continuation(absl::FunctionRef<void(pb::Continuation&)> take);
+  bool for_each_call_section(absl::FunctionRef<void(CallSection&)> take);
   // The same for replies that were diverted, here or at their home. It closes no link.
   bool for_each_reply_in(std::string_view replies, TakeReply take,
                          std::optional<PassReply> pass = {}) {
@@ -73,6 +75,9 @@ class PacketOpener : public Peers {
     return incoming_.peek_continuations(upcoming);
   }
   bool has_continuations() const { return incoming_.has_continuations(); }
+  bool has_call_sections() const { return !incoming_.call_sections().empty(); }
+  // The fields in which `for_each_answer_section` finds that packet's answers.
+  std::string_view answer_sections() const { return incoming_.answer_sections(); }
 
   const Traffic& traffic() const { return traffic_; }
 

@@ -44,12 +44,16 @@ class PacketParser {
   // packet, and is given the sender that the packet names. The bytes must last until the next call.
   bool parse(std::string_view bytes, absl::FunctionRef<bool(PeerId)> is_server);
 
-  // All of the packet but its continuations and replies.
+  // All of the packet but its continuations, replies and sections.
   pb::Packet& packet() { return messages_.packet; }
   const pb::Packet& packet() const { return messages_.packet; }
   bool has_continuations() const { return !continuations_.empty(); }
-  void drop_continuations() { continuations_ = {}; }
-  void drop_replies() { replies_ = {}; }
+  // These drop the sections of calls, or of answers, as well.
+  void drop_continuations() { continuations_ = call_sections_ = {}; }
+  void drop_replies() { replies_ = answer_sections_ = {}; }
+  // The packet's fields from the first such section to the last.
+  std::string_view call_sections() const { return call_sections_; }
+  std::string_view answer_sections() const { return answer_sections_; }
 
   // These stop at the first message that is malformed, and return false. `take` may move from its
   // argument.
@@ -75,6 +79,8 @@ class PacketParser {
   // The bytes from the first continuation to the last, and the same for replies.
   std::string_view continuations_;
   std::string_view replies_;
+  std::string_view call_sections_;
+  std::string_view answer_sections_;
   // From the continuation that is being taken to the last.
   std::string_view untaken_;
 };

@@ -5,6 +5,7 @@
 
 #include "base/bound.h"
 #include "base/probes.h"
+#include "net/answer_section.h"
 
 namespace roamtree::walk {
 namespace {
@@ -33,7 +34,11 @@ bool is_well_formed(const pb::ProvisionalReplies& message) {
 
 void replace_with_refusals(std::string& replies, pb::Reply::Status status,
                            net::Transport& transport) {
-  transport.for_each_reply_in(std::exchange(replies, {}), [&](const pb::Reply& reply) {
+  const std::string unconfirmed = std::exchange(replies, {});
+  net::for_each_answer_section(unconfirmed, [&](const net::AnswerSection& section) {
+    net::append_refusals(replies, section, status);
+  });
+  transport.for_each_reply_in(unconfirmed, [&](const pb::Reply& reply) {
     pb::Reply& refusal = transport.reply_into(replies);
     refusal.set_call(reply.call());
     refusal.set_status(status);

@@ -38,7 +38,7 @@
 
 namespace roamtree::walk {
 
-// Turns each of these encoded replies into a refusal that goes the same way.
+// Turns each of these encoded replies and flat answers into a refusal that goes the same way.
 void replace_with_refusals(std::string& replies, pb::Reply::Status status,
                            net::Transport& transport);
 
