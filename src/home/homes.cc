@@ -11,6 +11,7 @@
 #include "home/older_homes.h"
 #include "home/stream_memory.h"
 #include "home/stream_reading.h"
+#include "walk/flat_calls.h"
 
 namespace roamtree::home {
 namespace {
@@ -192,6 +193,17 @@ bool Homes::take(pb::Continuation& continuation) {
   }
   taken_ = true;
   return true;
+}
+
+void Homes::take_sections(std::span<const net::CallSection> sections) {
+  pb::Continuation inflated;
+  net::FlatCall call;
+  for (const net::CallSection& section : sections) {
+    for (net::CallReader reader(section.calls); reader.next(call);) {
+      walk::inflate(section, call, inflated);
+      walker_.arrive(inflated);
+    }
+  }
 }
 
 Arrival Homes::describe_arrival(const pb::Continuation& continuation) {

@@ -48,18 +48,21 @@ void RecentDemand::decay(Instant now) {
   absl::erase_if(rows_by_owner_, [](const auto& entry) { return entry.second == 0; });
 }
 
-bool OperationAdmission::try_admit(bool is_costly) {
+bool OperationAdmission::try_admit(bool is_costly, size_t count) {
   if (admitted_ == 0) {
     admit_until_ = clock_.now() + max_time_;
+    admitted_at_reading_ = 0;
     out_of_time_ = false;
-  } else if ((is_costly || admitted_ % kOperationsPerClockReading == 0) && !out_of_time_) {
+  } else if ((is_costly || admitted_ >= admitted_at_reading_ + kOperationsPerClockReading) &&
+             !out_of_time_) {
+    admitted_at_reading_ = admitted_ - admitted_ % kOperationsPerClockReading;
     out_of_time_ = RT_REACHED_IF("bound: time for admitting operations in a turn",
                                  clock_.now() >= admit_until_);
   }
   if (out_of_time_ || RT_REACHED_IF("bound: operations in a turn", admitted_ >= max_operations_)) {
     return false;
   }
-  admitted_++;
+  admitted_ += count;
   return true;
 }
 
@@ -70,9 +73,9 @@ PriorityAdmission::PriorityAdmission(const Clock& clock, size_t max_operations, 
   }
 }
 
-bool PriorityAdmission::try_admit(Priority priority, bool is_costly) {
+bool PriorityAdmission::try_admit(Priority priority, bool is_costly, size_t count) {
   for (Priority part = 0; part <= std::min(priority, kTopPriority); part++) {
-    if (parts_[part].try_admit(is_costly)) return true;
+    if (parts_[part].try_admit(is_costly, count)) return true;
   }
   return false;
 }

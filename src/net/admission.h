@@ -64,9 +64,9 @@ class OperationAdmission {
   OperationAdmission(const Clock& clock, size_t max_operations, Duration max_time)
       : clock_(clock), max_operations_(max_operations), max_time_(max_time) {}
 
-  // Counts one operation, or returns false if this turn has no room for it. The clock is read
-  // before each costly one, and otherwise only now and then.
-  bool try_admit(bool is_costly = false);
+  // Counts some operations that come together, or returns false if this turn has no room for the
+  // first. The clock is read before each costly one, and otherwise only now and then.
+  bool try_admit(bool is_costly = false, size_t count = 1);
   void end_turn() { admitted_ = 0; }
 
  private:
@@ -75,6 +75,7 @@ class OperationAdmission {
   const Duration max_time_;
 
   size_t admitted_ = 0;
+  size_t admitted_at_reading_ = 0;
   Instant admit_until_{};
   bool out_of_time_ = false;
 };
@@ -85,7 +86,7 @@ class PriorityAdmission {
  public:
   PriorityAdmission(const Clock& clock, size_t max_operations, Duration max_time);
 
-  bool try_admit(Priority priority, bool is_costly);
+  bool try_admit(Priority priority, bool is_costly, size_t count = 1);
   void end_turn();
 
  private:

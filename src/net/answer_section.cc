@@ -59,7 +59,8 @@ void AnswerWriter::end() {
 void append_refusals(std::string& fields, const CallSection& section, pb::Reply::Status status) {
   AnswerWriter writer(fields, AnswerHeader::of(section));
   FlatCall call;
-  for (CallReader reader(section.calls); reader.next(call);) {
+  CallReader reader(section.calls);
+  for (size_t count = 0; count < kMostCallsInSection && reader.next(call); count++) {
     writer.add({.call = call.call, .status = status});
   }
 }

@@ -25,6 +25,9 @@
 
 namespace roamtree::net {
 
+// A section with more is malformed, since it is admitted as a whole. The transport divides such.
+inline constexpr uint32_t kMostCallsInSection = 1024;
+
 // What a caller says of its calls' importance. An overloaded server refuses the lowest first.
 enum class CallPriority : uint8_t { kNormal, kLow, kHigh };
 

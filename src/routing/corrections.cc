@@ -25,16 +25,26 @@ void Corrections::redirect(pb::Continuation& continuation) {
   Owner owner{GroupId{continuation.group()}, continuation.epoch()};
   // The ship policy wants to cross the top branch, and a check is about a group, not a key.
   if (owner.group != kTopGroup && !continuation.has_check()) {
-    const auto newer = routes_.find(Position{continuation.key(), continuation.before()});
-    if (newer && newer->epoch > owner.epoch) owner = *newer;
+    owner = best_owner({continuation.key(), continuation.before()}, owner);
   }
-  const auto leader = leaders_.find(owner.group);
-  if (leader == leaders_.end() || leader->second.server() == continuation.relay_to()) return;
+  const PeerId home = better_home(owner.group, PeerId{continuation.relay_to()});
+  if (home == kNobody) return;
   RT_REACHED("relay: it knew a better way than its client");
   continuation.set_group(raw(owner.group));
   continuation.set_epoch(owner.epoch);
-  continuation.set_relay_to(leader->second.server());
+  continuation.set_relay_to(raw(home));
   continuation.set_detoured(true);
+}
+
+Owner Corrections::best_owner(Position at, Owner named) {
+  const auto newer = routes_.find(at);
+  return newer && newer->epoch > named.epoch ? *newer : named;
+}
+
+PeerId Corrections::better_home(GroupId group, PeerId named) const {
+  const auto leader = leaders_.find(group);
+  if (leader == leaders_.end() || PeerId{leader->second.server()} == named) return kNobody;
+  return PeerId{leader->second.server()};
 }
 
 void Corrections::forget_if_old(Instant now) {

@@ -21,10 +21,18 @@ class Corrections {
   void apply(pb::Continuation& continuation) {
     if (!leaders_.empty()) redirect(continuation);
   }
+  // Whether `apply` could change any continuation, and whether it would change a call like this.
+  bool has_any() const { return !leaders_.empty(); }
+  bool corrects(Position at, Owner named, PeerId home) {
+    return better_home(best_owner(at, named).group, home) != kNobody;
+  }
   void forget_if_old(Instant now);
 
  private:
   void redirect(pb::Continuation& continuation);
+  Owner best_owner(Position at, Owner named);
+  // Nobody, unless another than `named` is known to lead the group.
+  PeerId better_home(GroupId group, PeerId named) const;
 
   Routes routes_;
   absl::flat_hash_map<GroupId, pb::Leader> leaders_;

@@ -20,9 +20,14 @@ class BulkLane {
   // Sees every operation that is admitted. If it returns true, it has kept a copy to run later.
   bool take(const pb::Continuation& continuation) {
     if (is_bulk(continuation)) return take_bulk(continuation);
-    if (continuation.owner() != bulk_owner_) others_calls_++;
+    note_short_calls(continuation.owner(), 1);
     return false;
   }
+  void note_short_calls(uint32_t owner, size_t count) {
+    if (owner != bulk_owner_) others_calls_ += count;
+  }
+  // Whether a scan with this limit is bulk work.
+  static bool is_page(uint64_t limit) { return limit >= kLeastRowsInPage; }
   // Runs those that are due, and returns when the next one is.
   Instant turn(Instant now, absl::FunctionRef<void(pb::Continuation&)> run);
 
@@ -31,8 +36,7 @@ class BulkLane {
   static constexpr uint64_t kLeastRowsInPage = 2048;
 
   static bool is_bulk(const pb::Continuation& continuation) {
-    return continuation.write().kind() == pb::Write::LOAD ||
-           continuation.scan().limit() >= kLeastRowsInPage;
+    return continuation.write().kind() == pb::Write::LOAD || is_page(continuation.scan().limit());
   }
   bool take_bulk(const pb::Continuation& continuation);
 

@@ -46,6 +46,10 @@ struct Allowed {
     return fmt::format("{} the keys from {} to {}", verb, quote(low), quote(high));
   }
 
+  Forbidden check_scan(Position from, std::string_view bound) const {
+    return from.before ? check_range(bound, from.key) : check_range(from.key, bound);
+  }
+
   // For a reader of packed rows or steps.
   template <typename Reader>
   Forbidden check_each(Reader reader) const {
@@ -123,8 +127,7 @@ Forbidden find_forbidden(const Prefixes& prefixes, const pb::Continuation& conti
     case pb::Continuation::kWrite:
       return check_write(reading, writing, key, continuation.write());
     case pb::Continuation::kScan:
-      return continuation.before() ? reading.check_range(continuation.scan().bound(), key)
-                                   : reading.check_range(key, continuation.scan().bound());
+      return reading.check_scan(walk::position_of(continuation), continuation.scan().bound());
     case pb::Continuation::kCount:
       return reading.check_range(key, continuation.count().bound());
     case pb::Continuation::kReadChanges: {
@@ -148,6 +151,14 @@ Forbidden find_forbidden(const Prefixes& prefixes, const pb::Continuation& conti
       break;
   }
   return kUnnamed;
+}
+
+Forbidden find_forbidden(const Prefixes& prefixes, Policy policy, const net::FlatCall& call) {
+  if (policy == Policy::kFetch) return kCopyLeaves;
+  if (call.is_write()) return Allowed{"write", prefixes.writable()}.check_key(call.key);
+  const Allowed reading{"read", prefixes.readable()};
+  return call.is_scan() ? reading.check_scan(call.position(), call.bound())
+                        : reading.check_key(call.key);
 }
 
 Forbidden find_forbidden_with_prefixes(const pb::ControlMessage& message) {

@@ -18,8 +18,10 @@
 #include <string>
 
 #include "base/prefixes.h"
+#include "net/section.h"
 #include "proto/cluster.pb.h"
 #include "proto/walk.pb.h"
+#include "roamtree/client.h"
 
 namespace roamtree::server {
 
@@ -27,6 +29,8 @@ namespace roamtree::server {
 // that can follow "may not". A continuation must be well formed (walk/continuation.h).
 std::optional<std::string> find_forbidden(const Prefixes& prefixes,
                                           const pb::Continuation& continuation);
+std::optional<std::string> find_forbidden(const Prefixes& prefixes, Policy policy,
+                                          const net::FlatCall& call);
 // The same for a control message, whatever the prefixes are.
 std::optional<std::string> find_forbidden_with_prefixes(const pb::ControlMessage& message);
 

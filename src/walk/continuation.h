@@ -19,6 +19,8 @@ inline constexpr uint32_t kRootLevel = 255;
 // A continuation is refused after this many hops, and its caller tries again. That ends a cycle of
 // stale hints.
 inline constexpr int kMaxHops = 12;
+// A scan resumes at the successor of a key, which is one byte longer.
+inline constexpr size_t kMaxCursorBytes = kMaxKeyBytes + 1;
 // Bounds the work of answering a check.
 inline constexpr int kMaxItemsPerCheck = 256;
 
@@ -68,6 +70,18 @@ inline bool is_version(const pb::NodeVersion& version, const tree::Node& node) {
 inline void set_version(pb::NodeVersion& version, const tree::Node& node) {
   version.set_id(raw(node.id()));
   version.set_version(node.version());
+}
+
+// The limits that continuations share with flat calls (flat_calls.h).
+inline bool is_well_formed_scan(Position from, std::string_view bound) {
+  if (from.key.size() > kMaxCursorBytes || bound.size() > kMaxCursorBytes) return false;
+  return from.before ? is_below(bound, from.key) : is_below(from.key, bound);
+}
+inline bool is_well_formed_ttl(uint64_t ttl_ms) {
+  return ttl_ms <= static_cast<uint64_t>(kMaxTtl.count());
+}
+inline bool are_well_formed_values(std::string_view value, std::string_view if_value) {
+  return value.size() <= kMaxValueBytes && if_value.size() <= kMaxValueBytes;
 }
 
 // Whether a continuation from outside is one that a client of ours could have sent.

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "walk/continuation.h"
-
 namespace roamtree::walk {
 namespace {
 

@@ -4,9 +4,18 @@
 
 #include "net/answer_section.h"
 #include "net/section.h"
-#include "proto/walk.pb.h"
+#include "walk/continuation.h"
 
 namespace roamtree::walk {
+
+// Whether a call from outside is one that a client of ours could have sent under this header.
+inline bool is_well_formed(const net::CallHeader& header, const net::FlatCall& call) {
+  if (call.is_scan()) return is_well_formed_scan(call.position(), call.bound());
+  if (!call.is_write()) return is_key(call.key);
+  return is_key(call.key) && is_well_formed_ttl(call.ttl_ms) &&
+         are_well_formed_values(call.value, call.if_value.value_or("")) &&
+         (header.has_session != 0 || !call.caller_id.empty());
+}
 
 // Makes `continuation` what it would be at this server if the call had come as one, and had been
 // admitted. Its replies then find their way to the caller. It has no demand, since the section's is

@@ -35,6 +35,10 @@ class MirrorReader {
 
   // Takes the continuation, unless the choice is to ship it.
   Choice take(pb::Continuation& read);
+  // The same choice for a flat read, which is counted if it is to be shipped. Otherwise it must be
+  // inflated and given to `take`. Reads need not be put to this unless `may_fetch_any`.
+  bool chooses_to_ship(Policy policy, Position at);
+  bool may_fetch_any(Policy policy) const;
   // Returns false if the read must be shipped after all, from wherever it has got to.
   bool answer(Checks::Read& read);
   // Takes note of the offer in a reply, which may be on its way to another process.

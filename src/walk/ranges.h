@@ -123,6 +123,7 @@ class Ranges {
   // Forgets what is idle or beyond the bound. Call it once in each turn.
   void end_turn(Instant now);
 
+  bool empty() const { return ranges_.empty(); }
   size_t bytes() const { return bytes_; }
   // The range that has been read most of late, or null.
   const Range* busiest() const;

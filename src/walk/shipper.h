@@ -51,6 +51,12 @@ class Shipper {
   // that home cannot be reached, and the walk must go on from here instead.
   bool relay(pb::Continuation& continuation);
   bool can_relay_to(PeerId home) const;
+  // Whether a relay should believe a caller that names this home for the group.
+  bool is_way_open(PeerId home, GroupId group);
+  // Passes on a section for which that is so.
+  void relay(const net::CallSection& section);
+  // Forwards the sections of answers that are among a packet's fields.
+  void pass_back_answers(std::string_view fields);
 
   // Begins a reply to the continuation's caller.
   pb::Reply& answer(const pb::Continuation& continuation);
@@ -58,6 +64,7 @@ class Shipper {
   // must later be sent there.
   pb::Reply& answer_into(std::string& replies, const pb::Continuation& continuation);
   void refuse(const pb::Continuation& continuation, pb::Reply::Status status);
+  void refuse(const net::CallSection& section, pb::Reply::Status status);
   // Forwards a reply that has not yet reached its caller.
   void pass_back(const pb::Reply& reply);
   // The same, unless its caller is this process. Then it returns false.
@@ -78,7 +85,8 @@ class Shipper {
   void post(PeerId server, pb::Continuation& continuation);
   PeerId next_server(const pb::Continuation& continuation);
   PeerId relay_for(const pb::Continuation& continuation);
-  bool refuses_for_backlog(const pb::Continuation& continuation, PeerId server);
+  // `calls` is a continuation or a section.
+  bool refuses_for_backlog(const auto& calls, PeerId server);
   bool note_departure(pb::Continuation& continuation, PeerId server);
   std::span<const uint64_t> way_back(std::span<const uint64_t> path, bool retraces) const;
   pb::Reply& reply_along(std::span<const uint64_t> path, bool retraces, flow::Urgency urgency);
