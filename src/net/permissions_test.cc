@@ -54,6 +54,45 @@ TEST(Permissions, EachRoleMayDoWhatThoseBeforeItMay) {
   expect_least(kServer, packet, "Packet.replication");
 }
 
+std::string section_of(const CallHeader& header, FlatCall::Kind second_kind) {
+  std::string calls;
+  append_call(calls, {.key = "k"});
+  append_call(calls, {.kind = second_kind, .key = "k"});
+  std::string packet;
+  append_section(packet, header, calls);
+  return packet;
+}
+
+TEST(Permissions, ASectionHoldsOnlyWhatContinuationsCould) {
+  using enum FlatCall::Kind;
+  const CallHeader to_relay{.peer = PeerId{1}, .way = CallHeader::Way::kToRelay};
+  EXPECT_EQ(find_forbidden(kReadOnly, section_of(to_relay, kReverseScan)), std::nullopt);
+  for (const FlatCall::Kind kind : {kPut, kInsert, kDelete}) {
+    EXPECT_EQ(find_forbidden(kReadOnly, section_of({}, kind)), "a section with a write");
+    EXPECT_EQ(find_forbidden(kReadWrite, section_of({}, kind)), std::nullopt);
+  }
+  const CallHeader from_relay{.peer = PeerId{2}, .way = CallHeader::Way::kFromRelay};
+  for (const CallHeader& header : {from_relay, CallHeader{.owner = 1}}) {
+    EXPECT_EQ(find_forbidden(kOperator, section_of(header, kLookup)),
+              "a section in another's name");
+    EXPECT_EQ(find_forbidden(kServer, section_of(header, kLookup)), std::nullopt);
+  }
+  pb::Packet answers;
+  answers.add_answer_sections();
+  EXPECT_EQ(find_forbidden(kOperator, answers.SerializeAsString()), "Packet.answer_sections");
+}
+
+TEST(Aliases, ASessionHasTheSameOneInASectionAsInAContinuation) {
+  const Principal alice{.role = kReadWrite, .name = "alice"};
+  pb::Continuation continuation;
+  continuation.mutable_write()->mutable_session_id()->set_session(7);
+  Aliases().apply(alice, continuation);
+  CallHeader header{.has_session = 1, .session = 7};
+  Aliases().apply(alice, header);
+  EXPECT_NE(header.session, 7);
+  EXPECT_EQ(header.session, continuation.write().session_id().session());
+}
+
 // A newer server, to which this one passed it on, might know what it means.
 TEST(Permissions, WhatIsUnknownIsForbidden) {
   pb::Packet packet = lookup();

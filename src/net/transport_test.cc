@@ -75,6 +75,29 @@ class TransportTest : public ::testing::Test {
   const PeerId server = transport.introduce("b:1");
 };
 
+TEST_F(TransportTest, ManyCallsAreDividedAmongSectionsThatArriveOnlyOnce) {
+  std::string calls;
+  for (uint64_t call = 0; call <= kMostCallsInSection; call++) {
+    append_call(calls, {.call = call, .key = "k"});
+  }
+  transport.post_section(server, kAtOnce, {.demand = 7}, calls, kMostCallsInSection + 1);
+  transport.flush();
+  ASSERT_THAT(network.sent, SizeIs(1));
+
+  Transport receiver{network, clock, server, "b:1"};
+  std::string arrived;
+  std::vector<int> demands;
+  for (int copy = 0; copy < 2; copy++) {
+    ASSERT_NE(receiver.open(kAccepted, network.sent[0]), nullptr);
+    receiver.for_each_call_section([&](const CallSection& section) {
+      arrived += section.calls;
+      demands.push_back(section.header.demand);
+    });
+  }
+  EXPECT_EQ(arrived, calls);
+  EXPECT_THAT(demands, ElementsAre(7, 0));
+}
+
 TEST_F(TransportTest, OnlyAModestCallerMayAddToAQueueBetweenServers) {
   pb::Continuation greedy;
   greedy.set_priority(0);

@@ -3,14 +3,22 @@
 #include <gtest/gtest.h>
 
 #include "tree/rows.h"
+#include "walk/flat_calls.h"
 #include "walk/travel.h"
 
 namespace roamtree::server {
 namespace {
 
-bool allows(const pb::Continuation& continuation) {
-  return !find_forbidden(Prefixes::parse(R"(read:a write:c write:e write:\xff)").value(),
-                         continuation);
+// The flat form, if there is one, must be judged alike.
+bool allows(pb::Continuation continuation) {
+  const Prefixes prefixes = Prefixes::parse(R"(read:a write:c write:e write:\xff)").value();
+  const std::optional<std::string> deed = find_forbidden(prefixes, continuation);
+  continuation.set_group(raw(kFirstGroup));
+  net::CallHeader header;
+  if (net::FlatCall call; walk::flatten(continuation, header, call)) {
+    EXPECT_EQ(find_forbidden(prefixes, walk::policy_of(continuation), call), deed);
+  }
+  return !deed;
 }
 
 bool allows_scan(const std::string& key, const std::string& bound, bool before = false) {
@@ -26,6 +34,7 @@ bool allows_write(pb::Write::Kind kind, const std::string& key, const std::strin
   write.set_key(key);
   write.mutable_write()->set_kind(kind);
   write.mutable_write()->set_value(value);
+  write.mutable_write()->mutable_session_id();
   return allows(write);
 }
 
@@ -50,6 +59,17 @@ TEST(PrefixCheck, AScanMustLieWithinThePrefixesInEitherDirection) {
     EXPECT_FALSE(allows_range("a", "d"));
     EXPECT_FALSE(allows_range("a", ""));
     EXPECT_FALSE(allows_range("", "b"));
+  }
+}
+
+TEST(PrefixCheck, AKeyThatMayBeReadIsNotWrittenForThat) {
+  for (const std::string key : {"a", "b", "c"}) {
+    pb::Continuation lookup;
+    lookup.set_key(key);
+    EXPECT_EQ(allows(lookup), key != "b");
+    for (const auto kind : {pb::Write::PUT, pb::Write::INSERT, pb::Write::DELETE}) {
+      EXPECT_EQ(allows_write(kind, key, ""), key == "c");
+    }
   }
 }
 

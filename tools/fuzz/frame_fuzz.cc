@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "net/answer_section.h"
 #include "net/frame.h"
 #include "net/transport.h"
 
@@ -60,8 +61,23 @@ void compare_with_protobuf(const std::string& bytes) {
     return;
   }
   pb::Packet whole;
-  if (whole.ParseFromString(bytes))
-    RT_CHECK(whole.SerializeAsString() == joined.SerializeAsString());
+  if (!whole.ParseFromString(bytes)) return;
+  pb::Packet sections;
+  RT_CHECK(sections.ParseFromString(std::string(parser.call_sections())));
+  *joined.mutable_call_sections() = sections.call_sections();
+  RT_CHECK(sections.ParseFromString(std::string(parser.answer_sections())));
+  *joined.mutable_answer_sections() = sections.answer_sections();
+  RT_CHECK(whole.SerializeAsString() == joined.SerializeAsString());
+}
+
+void refuse_sections(Transport& transport, PeerId sender) {
+  const auto refuse = [&](const auto& section) {
+    transport.write_answers(sender, flow::Urgency::kAtOnce, [&](std::string& fields) {
+      append_refusals(fields, section, pb::Reply::OVERLOADED);
+    });
+  };
+  for_each_answer_section(transport.answer_sections(), refuse);
+  transport.for_each_call_section(refuse);
 }
 
 void open_and_answer(const std::vector<std::string>& packets) {
@@ -80,6 +96,7 @@ void open_and_answer(const std::vector<std::string>& packets) {
           [&](pb::Reply& reply) { transport.reply_to(sender, kAtOnce) = reply; });
       transport.for_each_continuation(
           [&](pb::Continuation& each) { transport.post(sender, kAtOnce, each); });
+      refuse_sections(transport, sender);
     }
     transport.median_wall_clock();
     transport.flush();

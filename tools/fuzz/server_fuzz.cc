@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "base/serialize.h"
+#include "net/section.h"
 #include "proto/atomic.pb.h"
 #include "sim/cluster.h"
 #include "walk/steps.h"
@@ -38,12 +39,66 @@ class Forger {
         return packet.add_control()->mutable_init_request()->add_servers(bytes());
       case 4:
         return packet.add_control()->mutable_drain_request()->set_address(bytes());
+      case 5:
+      case 6:
+      case 7:
+      case 8:
+        return add_section(packet);
       default:
         return fill(*packet.add_continuations());
     }
   }
 
  private:
+  void add_section(pb::Packet& packet) {
+    net::CallHeader header{.epoch = number(),
+                           .group = static_cast<GroupId>(number()),
+                           .timeout_ms = static_cast<uint16_t>(number()),
+                           .demand = static_cast<uint16_t>(number()),
+                           .has_session = input_.ConsumeIntegralInRange<uint8_t>(0, 1),
+                           .session = number(),
+                           .acknowledged = number()};
+    header.way = static_cast<net::CallHeader::Way>(input_.ConsumeIntegralInRange(0, 2));
+    if (header.way != net::CallHeader::Way::kDirect) header.peer = PeerId{number()};
+    if (rarely()) header.policy = static_cast<uint8_t>(number());
+    if (rarely()) header.age_ms = static_cast<uint16_t>(number());
+    std::string calls;
+    do {
+      add_call(calls);
+    } while (input_.ConsumeBool());
+    if (rarely()) calls += input_.ConsumeRandomLengthString();
+    std::string field;
+    net::append_section(field, header, calls);
+    packet.MergeFromString(field);
+    if (rarely()) packet.add_answer_sections(input_.ConsumeRandomLengthString());
+  }
+
+  void add_call(std::string& calls) {
+    const std::string key = bytes();
+    const std::string value = bytes();
+    const std::string other = bytes();
+    net::FlatCall call{
+        .call = number(),
+        .kind = static_cast<net::FlatCall::Kind>(input_.ConsumeIntegralInRange(0, 5)),
+        .if_present = rarely(),
+        .return_previous = rarely(),
+        .limit = static_cast<uint16_t>(number()),
+        .key = key,
+        .value = value,
+        .ttl_ms = rarely() ? number() : 0,
+        .nonce = number(),
+        .sequence = number(),
+        .created_ms = number()};
+    if (other.size() == net::FlatCall::kCallerIdBytes) {
+      call.caller_id = other;
+    } else if (rarely()) {
+      call.if_value = other;
+    }
+    if (std::max({key.size(), value.size(), other.size()}) <= net::FlatCall::kMostSize) {
+      net::append_call(calls, call);
+    }
+  }
+
   void fill(pb::AuditQuery& query) {
     query.set_group(number());
     query.set_nonce(number());

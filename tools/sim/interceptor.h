@@ -16,12 +16,12 @@
 namespace roamtree::sim {
 
 // One message out of a packet. The accessors for other kinds than its own return empty messages.
+// A section is taken apart into its calls or answers, which are shown as continuations and replies.
 struct Message {
-  const pb::Continuation& continuation() const { return only(packet.continuations()); }
-  // It may be a provisional one (src/walk/witnesses.h).
-  const pb::Reply& reply() const {
-    return packet.provisional().empty() ? only(packet.replies()) : only(provisional.replies());
-  }
+  const pb::Continuation& continuation() const { return only(shown.continuations()); }
+  // It may be a provisional one (src/walk/witnesses.h). A flat answer has a scan's rows as `value`.
+  const pb::Reply& reply() const { return only(shown.replies()); }
+  bool is_reply() const { return !shown.replies().empty(); }
   const pb::ReplicaMessage& replication() const { return only(packet.replication()); }
   const pb::MoveMessage& move() const { return only(packet.moves()); }
   const pb::ControlMessage& control() const { return only(packet.control()); }
@@ -29,8 +29,8 @@ struct Message {
   std::string from;
   std::string to;
   pb::Packet packet;
-  // The packet's provisional reply, parsed.
-  pb::Packet provisional;
+  // The packet's call or reply, whichever form it has there.
+  pb::Packet shown;
 
  private:
   template <typename T>
@@ -38,6 +38,9 @@ struct Message {
     return field.empty() ? T::default_instance() : field[0];
   }
 };
+
+// The calls and the replies in a packet, flat and provisional ones too, each as a message.
+pb::Packet calls_and_replies_in(const pb::Packet& packet);
 
 class Trap {
  public:

@@ -43,8 +43,9 @@ void Meter::count(const Parcel& parcel) {
     };
     add(packet_.replication());
     add(packet_.moves());
-    add(packet_.continuations());
-    add(packet_.replies());
+    const pb::Packet shown = calls_and_replies_in(packet_);
+    add(shown.continuations());
+    add(shown.replies());
     add(packet_.control());
   }
 }

@@ -176,10 +176,8 @@ TEST(UnrecordedLeaves, KnownIssueARetryWithTheLibrarysIdDoesNotRunAfterASecondRe
   site.servers[0].kill();
   site.cluster.wait(5s);
   site.put("k100", "before");
-  Trap& answers = site.cluster.intercept([](const Message& one) {
-    const bool is_reply = !one.packet.replies().empty() || !one.packet.provisional().empty();
-    return is_reply && one.reply().status() == pb::Reply::DONE;
-  });
+  Trap& answers = site.cluster.intercept(
+      [](const Message& one) { return one.is_reply() && one.reply().status() == pb::Reply::DONE; });
   std::optional<Result> first;
   site.alice.host().post([&] {
     site.alice.engine().put("k100", "once", {.timeout = 2s, .make_request_id = true},
