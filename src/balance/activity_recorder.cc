@@ -15,10 +15,7 @@ constexpr size_t kMostHandedOutPerSecond = 4 * kSecondsKept;
 
 Way way_of(const pb::Continuation& continuation) {
   if (continuation.has_fetch()) return Way::kFetched;
-  if (walk::changes_state(continuation)) {
-    return continuation.relayed() ? Way::kRelayedWrite : Way::kShippedWrite;
-  }
-  return continuation.relayed() ? Way::kRelayedRead : Way::kShippedRead;
+  return shipped_way(walk::changes_state(continuation), continuation.relayed());
 }
 
 void shorten(std::string& key) {
@@ -35,11 +32,6 @@ void Recorder::note_arrival(const pb::Continuation& continuation) {
   for (const pb::Check::Item& item : continuation.check().items()) {
     note_operations(Way::kFetched, item.key(), item.reads());
   }
-}
-
-void Recorder::note_operations(Way way, std::string_view key, uint32_t count) {
-  operations_[static_cast<size_t>(way)] += count;
-  sample_.note(way, key, count);
 }
 
 void Recorder::note_handover(pb::Handover handover) {

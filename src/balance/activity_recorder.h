@@ -23,7 +23,14 @@ class Recorder {
  public:
   // Call this when a continuation has reached the home of its branch.
   void note_arrival(const pb::Continuation& continuation);
-  void note_commit(Duration took) { note(*current_.mutable_tally()->mutable_commits(), took); }
+  // The same for calls that are no continuations.
+  void note_operations(Way way, std::string_view key, uint32_t count) {
+    operations_[static_cast<size_t>(way)] += count;
+    sample_.note(way, key, count);
+  }
+  void note_commits(Duration took, uint64_t count) {
+    note(*current_.mutable_tally()->mutable_commits(), took, count);
+  }
   void note_calls(const pb::Calls& calls) {
     add(*current_.mutable_tally()->mutable_calls(), calls);
   }
@@ -37,7 +44,6 @@ class Recorder {
   pb::Activity answer(const pb::ActivityQuery& query, WallTime now);
 
  private:
-  void note_operations(Way way, std::string_view key, uint32_t count);
   void end_second();
 
   pb::Second current_;

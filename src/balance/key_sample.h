@@ -22,6 +22,11 @@ enum class Way : uint8_t {
 };
 inline constexpr int kWays = 5;
 
+constexpr Way shipped_way(bool is_write, bool is_relayed) {
+  if (is_write) return is_relayed ? Way::kRelayedWrite : Way::kShippedWrite;
+  return is_relayed ? Way::kRelayedRead : Way::kShippedRead;
+}
+
 struct SampledKey {
   Way way;
   std::string_view key;

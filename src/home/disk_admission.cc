@@ -64,7 +64,7 @@ DiskAdmission admit_to_disks(const pb::Continuation& continuation, const tree::N
   using enum DiskAdmission;
   const replica::Replica& replica = leadership.replica();
   const pb::Write& write = continuation.write();
-  if (replica.voters_without_room().empty()) return kLog;
+  if (has_room_on_disks(leadership)) return kLog;
   if (write.kind() == pb::Write::RESOLVE || write.kind() == pb::Write::CANCEL) return kLog;
   if (!replica.full_voters().empty()) return kRefuse;
   if (leaf == nullptr) return kWaitForLeaf;

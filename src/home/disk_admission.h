@@ -16,6 +16,11 @@ namespace roamtree::home {
 
 enum class DiskAdmission { kLog, kRefuse, kWaitForLeaf };
 
+// If so, any write may be logged.
+inline bool has_room_on_disks(const Leadership& leadership) {
+  return leadership.replica().voters_without_room().empty();
+}
+
 // `leaf` holds the write's first key, and is null while it is being loaded.
 DiskAdmission admit_to_disks(const pb::Continuation& continuation, const tree::Node* leaf,
                              Leadership& leadership);

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/probes.h"
+#include "home/disk_admission.h"
 #include "walk/operation.h"
 
 namespace roamtree::home {
@@ -28,6 +29,16 @@ Gates::Gates(const Parts& parts, const WaitSettings& settings,
   }
 }
 
+Gates::Openings Gates::ask_for_batch(Instant now) const {
+  // Near the end of a hold, every call takes the long way.
+  if (!parts_.leadership.may_serve(now) || parts_.atomic_writes.is_near_an_end()) return {};
+  return {.to_reads = is_open(Gate::kHoldEnds) || !stops_reads(parts_.clock.now()),
+          .to_writes = is_open(Gate::kMark) && has_room_on_disks(parts_.leadership) &&
+                       !parts_.leadership.group().fences().may_have_old_feeder(),
+          .without_majority = is_open(Gate::kMajority),
+          .to_all_keys = is_open(Gate::kMove)};
+}
+
 bool Gates::is_open(Gate gate) const {
   switch (gate) {
     case Gate::kHoldEnds:
@@ -47,7 +58,7 @@ bool Gates::is_open(Gate gate) const {
 }
 
 bool Gates::is_being_moved(const pb::Continuation& call) const {
-  return !is_for_whole_group(call) && parts_.mover.is_held(walk::position_of(call));
+  return !is_for_whole_group(call) && is_being_moved(walk::position_of(call));
 }
 
 // All that a write is told without being logged is only a hint: its caller tries again.
@@ -66,7 +77,7 @@ bool Gates::stop(Gate gate, pb::Continuation& call) {
     case Gate::kHoldEnds: {
       if (walk::changes_state(call)) return false;
       const Instant now = parts_.clock.now();
-      if (now < parts_.hold_ends.reads_wait_from()) return false;
+      if (!stops_reads(now)) return false;
       queue(gate).add(call, now);
       return true;
     }

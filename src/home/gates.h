@@ -66,10 +66,23 @@ class Gates {
   Gates(const Parts& parts, const WaitSettings& settings, const std::shared_ptr<WaitBudget>& budget,
         OutageTracker& outages, Run run);
 
+  // What the gates say to all the calls of a batch (batch_runner.h). It holds until the batch has
+  // run, since those calls all began before any of them was logged.
+  struct Openings {
+    // The home can serve, and no gate but these two holds any call of the kind.
+    bool to_reads = false;
+    bool to_writes = false;
+    // Whether kMajority and kMove are open too.
+    bool without_majority = false;
+    bool to_all_keys = false;
+  };
+  Openings ask_for_batch(Instant now) const;
+
   bool is_open(Gate gate) const;
   // Whether kMajority, or kMove, would hold the call.
   bool needs_majority(const pb::Continuation& call) const;
   bool is_being_moved(const pb::Continuation& call) const;
+  bool is_being_moved(Position at) const { return parts_.mover.is_held(at); }
   // Moves the call into the gate's queue, and returns true, if the gate holds it.
   bool stop(Gate gate, pb::Continuation& call);
   // Takes the call through `first` and the gates after it, until it has run or must wait.
@@ -82,6 +95,7 @@ class Gates {
   std::vector<pb::Continuation> take_all();
 
  private:
+  bool stops_reads(Instant now) const { return now >= parts_.hold_ends.reads_wait_from(); }
   Instant release(Gate gate, Instant now);
   Instant release_moved(Instant now);
   Instant run_again();

@@ -9,8 +9,8 @@
 #include "home/eras.h"
 #include "home/move/retiring.h"
 #include "home/older_homes.h"
-#include "home/stream_memory.h"
-#include "home/stream_reading.h"
+#include "home/stream/stream_memory.h"
+#include "home/stream/stream_reading.h"
 #include "walk/flat_calls.h"
 
 namespace roamtree::home {
@@ -34,6 +34,15 @@ PeerId member_in_touch(const replica::Replica& replica, GroupId group,
     least_silence = transport.silence_of(member);
   }
   return best;
+}
+
+balance::Sample sample_of(GroupId group, const net::FlatCall& call) {
+  balance::Sample sample{.group = group,
+                         .key = std::string(call.key),
+                         .before = call.position().before,
+                         .is_write = call.is_write()};
+  if (call.is_scan()) sample.scan = {.bound = std::string(call.bound()), .limit = call.limit};
+  return sample;
 }
 
 }  // namespace
@@ -196,13 +205,52 @@ bool Homes::take(pb::Continuation& continuation) {
 }
 
 void Homes::take_sections(std::span<const net::CallSection> sections) {
-  pb::Continuation inflated;
-  net::FlatCall call;
+  absl::InlinedVector<GroupId, 16> led;
   for (const net::CallSection& section : sections) {
-    for (net::CallReader reader(section.calls); reader.next(call);) {
-      walk::inflate(section, call, inflated);
-      walker_.arrive(inflated);
+    const GroupId group = section.header.group;
+    if (std::ranges::find(led, group) != led.end()) continue;
+    if (group != kTopGroup && find(group) != nullptr) {
+      led.push_back(group);
+    } else {
+      pass_to_walker(section);
     }
+  }
+  for (const GroupId group : led) {
+    Home* home = find(group);
+    RT_CHECK(home != nullptr);
+    const uint64_t flush = witnessed_flush(sections.front().sender, group);
+    batch_.clear();
+    for (const net::CallSection& section : sections) {
+      if (section.header.group != group) continue;
+      note_arrival(section);
+      batch_.push_back({.section = section, .at = arrived_at_, .witnessed_flush = flush});
+    }
+    home->take(batch_, arrived_at_);
+    taken_ = true;
+  }
+}
+
+void Homes::note_arrival(const net::CallSection& section) {
+  load_meter_.note({.sender = section.sender,
+                    .reads = section.reads,
+                    .writes = section.writes,
+                    .demand = section.header.demand});
+  net::FlatCall call;
+  for (net::CallReader calls(section.calls); calls.next(call);) {
+    recorder_.note_operations(balance::shipped_way(call.is_write(), section.is_relayed()), call.key,
+                              1);
+    if (load_meter_.wants_sample()) load_meter_.add_sample(sample_of(section.header.group, call));
+  }
+}
+
+void Homes::pass_to_walker(const net::CallSection& section) {
+  pb::Continuation continuation;
+  net::FlatCall call;
+  for (net::CallReader calls(section.calls); calls.next(call);) {
+    walk::inflate(section, call, continuation);
+    // The section's demand was meant for another home.
+    continuation.clear_demand();
+    walker_.arrive(continuation);
   }
 }
 
@@ -213,7 +261,7 @@ Arrival Homes::describe_arrival(const pb::Continuation& continuation) {
 }
 
 uint64_t Homes::witnessed_flush(PeerId sender, GroupId group) const {
-  if (PeerId{arriving_->sender()} != sender) return 0;
+  if (arriving_ == nullptr || PeerId{arriving_->sender()} != sender) return 0;
   const pb::Witnessed& witnessed = arriving_->witnessed();
   const bool is_named = witnessed.groups_size() <= walk::kMostGroupsWitnessed &&
                         std::ranges::count(witnessed.groups(), raw(group)) != 0;

@@ -30,6 +30,12 @@ class Leadership {
   // applied. A home needs no lease, since its answers are confirmed or logged.
   bool is_followed() const { return replica_.is_followed(); }
   bool is_followed(Instant now) const { return replica_.is_followed(now); }
+  // Whether the group has logged its configuration, and a level that this program can serve.
+  bool has_begun() const { return group_.has_begun() && group_.level() >= kOldestFeatureLevel; }
+  // Whether calls may be run on the group's keys.
+  bool may_serve(Instant now) const {
+    return has_begun() && is_followed(now) && !group_.may_hold_others_keys() && replica_.is_warm();
+  }
   // A read takes a ticket when it arrives, and may be served once `confirmed_reads` has reached it:
   // a majority has then said that this term had not ended (raft/read_index.h).
   raft::ReadTicket take_read_ticket() { return replica_.take_read_ticket(); }

@@ -3,13 +3,13 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
-#include <absl/container/node_hash_map.h>
 
 #include <deque>
-#include <string>
-#include <utility>
+#include <memory>
+#include <string_view>
 
 #include "base/clock.h"
+#include "group/logged_write.h"
 #include "proto/walk.pb.h"
 #include "replica/state_machine.h"
 #include "tree/node.h"
@@ -19,20 +19,21 @@ namespace roamtree::home {
 class MemberClocks;
 
 // A hash of the library's request ID, or else of the caller's own with its key.
-uint64_t request_of(const pb::Continuation& continuation);
+uint64_t request_of(const group::LoggedWrite& write);
+inline uint64_t request_of(const pb::Continuation& continuation) {
+  return request_of(group::LoggedWrite::of(continuation.key(), continuation.write()));
+}
 // The most that the values which the write asks for can come to. A short write may ask for a
 // megabyte, so whatever bounds the writes under way must count this too.
 size_t most_result_bytes(const pb::Continuation& continuation);
 
 class LoggedWrites {
  public:
-  // A claim's holds are listed under this, since only applying it will tell their keys.
-  static inline const std::string kAnyKey;
-
   struct Entry {
     // The writes of a batch share an index.
     replica::LogIndex index;
-    pb::Continuation continuation;
+    // Null for a flat write.
+    std::unique_ptr<pb::Continuation> continuation;
     Instant at;
     // Its session, or zero for a caller's ID.
     uint64_t session = 0;
@@ -49,12 +50,9 @@ class LoggedWrites {
   size_t bytes() const { return bytes_; }
   // Whether an earlier attempt at the same request is among them. Requests are known by a hash, so
   // once in a very long while this is true of another write, which then waits for nothing.
-  bool has_attempt_at(const pb::Continuation& write);
+  bool has_attempt_at(const group::LoggedWrite& write);
   bool has_holds() const { return !holds_.empty(); }
-  bool has_hold_on(std::string_view key) const {
-    return has_holds() &&
-           (holds_.contains(absl::string_view(key.data(), key.size())) || holds_.contains(kAnyKey));
-  }
+  bool has_hold_on(std::string_view key) const { return first_end_on(key) != tree::kNoExpiry; }
   // No later than the end of any of their holds, or kNoExpiry.
   uint64_t earliest_end_ms() const { return has_holds() ? earliest_end_ms_ : tree::kNoExpiry; }
   // The same for the holds that they may give this key.
@@ -62,14 +60,13 @@ class LoggedWrites {
   // Whether one of them gives the key a time to live that may have run out already.
   bool has_outlasted_a_hold(std::string_view key, const MemberClocks& clocks) const;
 
-  // Takes the continuation's contents. The write's time to live counts from `ttl_from_ms`.
-  void add(replica::LogIndex index, pb::Continuation& continuation, Instant now,
-           uint64_t ttl_from_ms);
+  // `kept_bytes` is the memory that is kept for the write's answer.
+  Entry& add(replica::LogIndex index, const group::LoggedWrite& write, size_t kept_bytes,
+             Instant now);
   // If the oldest write was logged at `index`, passes its entry to `use` and removes it.
   template <typename Use>
   void take(replica::LogIndex index, Use use) {
     if (entries_.empty() || entries_.front().index != index) return;
-    prefetch_next();
     forget(entries_.front());
     use(entries_.front());
     entries_.pop_front();
@@ -81,7 +78,6 @@ class LoggedWrites {
     size_t count = 0;
     uint64_t first_end_ms = UINT64_MAX;
   };
-  using KeyHolds = std::pair<const std::string, Holds>;
 
   // A session's logged writes.
   struct Session {
@@ -89,7 +85,6 @@ class LoggedWrites {
     uint64_t highest_sequence = 0;
   };
 
-  void prefetch_next() const;
   void forget(const Entry& oldest);
 
   std::deque<Entry> entries_;
@@ -100,10 +95,11 @@ class LoggedWrites {
   absl::flat_hash_map<uint64_t, Session> sessions_;
   absl::flat_hash_set<uint64_t> requests_;
   size_t unlisted_ = 0;
-  absl::node_hash_map<std::string, Holds> holds_;
+  // By a hash of the key. If two keys share one, each seems to have the other's holds too, which
+  // can only make a call wait.
+  absl::flat_hash_map<uint64_t, Holds> holds_;
   uint64_t earliest_end_ms_ = 0;
-  // These point into `holds_`, whose elements never move.
-  std::deque<KeyHolds*> holds_in_order_;
+  std::deque<uint64_t> holds_in_order_;
 };
 
 }  // namespace roamtree::home

@@ -54,12 +54,10 @@ void MirrorService::note_read(const pb::Continuation& read, const group::OwnedBr
         "; here, " + walk::describe({own.read(), own.check(), own.change(), own.leaf()});
   }
   if (read.path().empty()) return;
-  if (policy == Policy::kAdaptive) {
-    const uint64_t holder = read.path(read.relayed() && read.path_size() > 1 ? 1 : 0);
-    if (!repeats(holder, leaf, 0) || !random_.chance(settings_.offer_chance)) return;
-  } else if (policy != Policy::kRepeat || !repeats(read.path(0), leaf, leaf.version())) {
-    return;
-  }
+  const bool is_for_relay = policy == Policy::kAdaptive && read.relayed() && read.path_size() > 1;
+  const PeerId holder{read.path(is_for_relay ? 1 : 0)};
+  const std::optional<bool> decided = std::exchange(next_offer_, std::nullopt);
+  if (!(decided ? *decided : repeats(policy, holder, leaf) && chooses_to_offer(policy))) return;
   const Feed* feed = feed_at(walk::position_of(read), owned, now);
   if (feed == nullptr) return;
   describe(*feed, 0, *reply.mutable_offer());
@@ -69,9 +67,11 @@ void MirrorService::note_read(const pb::Continuation& read, const group::OwnedBr
   reply.mutable_offer()->mutable_repeated()->set_before(read.before());
 }
 
-bool MirrorService::repeats(uint64_t reader, const tree::Node& leaf, uint64_t version) {
+bool MirrorService::repeats(Policy policy, PeerId holder, const tree::Node& leaf) {
+  if (policy != Policy::kAdaptive && policy != Policy::kRepeat) return false;
   readings_.resize(kReadingsKept);
-  const std::array<uint64_t, 3> reading = {reader, raw(leaf.id()), version};
+  const uint64_t version = policy == Policy::kRepeat ? leaf.version() : 0;
+  const std::array<uint64_t, 3> reading = {raw(holder), raw(leaf.id()), version};
   const uint64_t hash = XXH3_64bits(&reading, sizeof reading);
   const auto mark = static_cast<uint32_t>(hash >> 32);
   return std::exchange(readings_[hash % kReadingsKept], mark) == mark;

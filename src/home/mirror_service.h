@@ -41,6 +41,14 @@ class MirrorService {
   // Notes a shipped read, and adds an offer to its reply if the holder might use one.
   void note_read(const pb::Continuation& read, const group::OwnedBranch& owned,
                  const tree::Node& leaf, pb::Reply& reply, Instant now);
+  // These two decide that. The first notes the read, and tells whether its holder has lately read
+  // the leaf before. The second is asked only then.
+  bool repeats(Policy policy, PeerId holder, const tree::Node& leaf);
+  bool chooses_to_offer(Policy policy) {
+    return policy == Policy::kRepeat || random_.chance(settings_.offer_chance);
+  }
+  // For a read that has been through them while it was flat. Empty takes that back.
+  void decide_next_offer(std::optional<bool> offers) { next_offer_ = offers; }
   void check(const pb::Continuation& check, Instant now);
   void turn(Instant now) { feeds_.close_idle(now); }
 
@@ -57,7 +65,6 @@ class MirrorService {
     size_t bytes = 0;
   };
 
-  bool repeats(uint64_t reader, const tree::Node& leaf, uint64_t version);
   Feed* feed_at(Position at, const group::OwnedBranch& owned, Instant now);
   void describe(const Feed& feed, float spared_reads_per_s, pb::Offer& offer) const;
   void answer_item(const pb::Check::Item& item, Answer& answer, Instant now);
@@ -73,6 +80,7 @@ class MirrorService {
   ChangeFeeds feeds_;
   // Hashes of who has lately read which leaf. A newer one takes the place of an older.
   std::vector<uint32_t> readings_;
+  std::optional<bool> next_offer_;
   Rate spared_reads_;
 };
 

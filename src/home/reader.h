@@ -3,15 +3,17 @@
 //
 // Home has already checked that it may serve, and that the branch is not sealed. Each method
 // returns false, with nothing sent, if the read must wait for a node to load, for expired rows to
-// be erased, or for an intent to be resolved.
+// be erased, or for an intent to be resolved. For a flat read, it returns what is needed.
 #pragma once
 
+#include "home/flat_calls.h"
 #include "home/leadership.h"
 #include "home/mirror_service.h"
 #include "home/provisional_answers.h"
 #include "home/responder.h"
 #include "home/time/expirer.h"
 #include "tree/locate.h"
+#include "walk/sweep.h"
 #include "walk/walker.h"
 
 namespace roamtree::home {
@@ -46,13 +48,26 @@ class Reader {
   // At the top branch's home: sends the continuation on to the group that owns its key.
   bool route(pb::Continuation& continuation, const group::OwnedBranch& top);
 
+  // The place of a flat read must be known. A scan is answered only if it ends within a few leaves.
+  Progress look_up(const net::FlatCall& call, uint32_t age_ms, tree::Place place,
+                   net::AnswerWriter& answers);
+  Progress scan(const net::FlatCall& call, uint32_t age_ms, const group::OwnedBranch& owned,
+                tree::Place place, net::AnswerWriter& answers);
+
  private:
+  Progress sweep_leaves(walk::Sweep sweep, uint32_t age_ms, const group::OwnedBranch& owned,
+                        tree::Place place, std::string& packed);
+  std::optional<tree::Row> shown(std::optional<tree::Row> row) const;
+  const tree::Node* leaf_after(const tree::Node& leaf, const group::OwnedBranch& owned,
+                               Position at) const;
   const tree::Node* descend(pb::Continuation& continuation, const group::OwnedBranch& owned,
                             uint32_t level = 0);
   const tree::Node* next_leaf(pb::Continuation& continuation, const group::OwnedBranch& owned,
                               const tree::Node& leaf);
   const tree::Node* if_readable(pb::Continuation& continuation, const tree::Node* node);
-  bool waits_for_time(const pb::Continuation& lookup, const tree::Node& leaf, uint64_t expiry_ms);
+  bool lookup_waits_for_time(const tree::Node& leaf, const tree::Row& row, uint32_t age_ms);
+  // `keys` are those that the scan passes over, if the group has pins.
+  bool scan_waits_for_time(const tree::Node& leaf, const KeyRange& keys, uint32_t age_ms);
   void read_ahead(const pb::Continuation& continuation, const group::OwnedBranch& owned);
 
   const Leadership& leadership_;

@@ -7,15 +7,16 @@
 #include "home/counters.h"
 #include "home/leadership.h"
 #include "home/upkeep/outage_tracker.h"
+#include "net/answer_section.h"
 #include "walk/walker.h"
 
 namespace roamtree::home {
 
 class Responder {
  public:
-  Responder(walk::Walker& walker, OutageTracker& outages, const flow::Signal& signal,
+  Responder(walk::Walker& walker, OutageTracker& outages, net::Transport& transport,
             Counters& counters)
-      : walker_(walker), outages_(outages), signal_(signal), counters_(counters) {}
+      : walker_(walker), outages_(outages), transport_(transport), counters_(counters) {}
 
   // Begins a reply from the home of `owned`, to be filled in before another is begun.
   pb::Reply& answer(const Leadership& leadership, const pb::Continuation& continuation,
@@ -24,6 +25,18 @@ class Responder {
   pb::Reply& answer(const Leadership& leadership, const pb::Continuation& continuation);
   // The next answer is appended to `replies`, and not sent. Null takes that back.
   void divert_next_answer(std::string* replies) { diverted_to_ = replies; }
+
+  // For flat answers to the section's calls.
+  net::AnswerHeader header_for(const Leadership& leadership, const net::CallSection& section) const;
+  // Where to add one that needs no further confirmation. `send_flat_answers` must follow the last.
+  net::AnswerWriter& answer_flat(const Leadership& leadership, const net::CallSection& section,
+                                 flow::Urgency urgency);
+  void send_flat_answers();
+  // Call this for each flat call that gets a result.
+  void note_served(const net::CallSection& section, const net::FlatCall& call) {
+    outages_.note_served({section.header.group, call.position(), call.is_write()});
+  }
+
   // Tells the caller that this attempt has had no effect, and never will.
   void reject(const pb::Continuation& continuation, pb::Reply::Status status) {
     counters_.rejected++;
@@ -40,9 +53,16 @@ class Responder {
  private:
   walk::Walker& walker_;
   OutageTracker& outages_;
-  const flow::Signal& signal_;
+  net::Transport& transport_;
   Counters& counters_;
   std::string* diverted_to_ = nullptr;
+
+  // The flat answers that have yet to be sent, and how. The open section is for `flat_header_`.
+  std::string flat_fields_;
+  PeerId flat_recipient_ = kNobody;
+  flow::Urgency flat_urgency_{};
+  net::AnswerHeader flat_header_;
+  std::optional<net::AnswerWriter> flat_answers_;
 };
 
 }  // namespace roamtree::home

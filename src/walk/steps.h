@@ -104,16 +104,20 @@ inline bool is_between_homes(const pb::Continuation& continuation) {
          continuation.has_outcome_query();
 }
 
-// Whether `test` is true of the write's own key, or of that of any of its steps.
+// Whether `test` is true of a write's own key, or of that of any of its `packed` steps.
 template <typename Test>
-bool any_key_of(const pb::Continuation& write, Test test) {
-  if (test(std::string_view(write.key()))) return true;
-  const std::string_view packed = steps_of(write);
+bool any_key_of(std::string_view key, std::string_view packed, Test test) {
+  if (test(key)) return true;
   if (packed.empty()) return false;
   for (StepReader steps(packed); const std::optional<StepView> step = steps.next();) {
-    if (step->key != write.key() && test(step->key)) return true;
+    if (step->key != key && test(step->key)) return true;
   }
   return false;
+}
+
+template <typename Test>
+bool any_key_of(const pb::Continuation& write, Test test) {
+  return any_key_of(write.key(), steps_of(write), test);
 }
 
 }  // namespace roamtree::walk

@@ -35,6 +35,15 @@ bool AtomicWrites::write(pb::Continuation& continuation, const group::OwnedBranc
   return true;
 }
 
+Progress AtomicWrites::write(group::LoggedWrite& write, const tree::Node* leaf,
+                             const ArrivedCalls& from, std::string_view call, Instant now) {
+  if (gate_.is_in_use() && gate_.may_hold_up(write.key)) return Progress::kNeedsContinuation;
+  const uint64_t end_ms = HoldEnds::first_end_under(write, writer_.logged());
+  const Progress progress = writer_.write(write, leaf, from, call, now);
+  if (progress == Progress::kDone) hold_ends_.note_logged(writer_.logged().all().back(), end_ms);
+  return progress;
+}
+
 bool AtomicWrites::begin_or_log(pb::Continuation& continuation, const group::OwnedBranch& owned,
                                 Instant now) {
   if (!walk::steps_of(continuation).empty()) {
@@ -86,7 +95,7 @@ bool AtomicWrites::prepare(pb::Continuation& continuation, const group::OwnedBra
   if (!writer_.write(continuation, owned, now, serialize(prepare_))) return false;
   gate_.release(waiter);
   if (logged.size() > logged_before) {
-    gate_.note_logged(logged.back().continuation, logged.back().index);
+    gate_.note_logged(*logged.back().continuation, logged.back().index);
   }
   return true;
 }

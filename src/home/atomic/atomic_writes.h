@@ -26,6 +26,8 @@ class AtomicWrites {
 
   // As Writer::write.
   bool write(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
+  Progress write(group::LoggedWrite& write, const tree::Node* leaf, const ArrivedCalls& from,
+                 std::string_view call, Instant now);
   void tell_outcome(const pb::Continuation& query, const group::OwnedBranch& owned) {
     coordinator_.tell_outcome(query, owned);
   }

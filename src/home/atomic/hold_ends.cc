@@ -14,9 +14,9 @@ namespace {
 constexpr Duration kConfirmingTime = 100ms;
 
 // Whether the write does and answers the same, whatever its key holds.
-bool is_blind(const pb::Write& write) {
-  return write.kind() == pb::Write::PUT && !write.has_if_value() && !write.if_present() &&
-         !write.return_previous();
+bool is_blind(const group::LoggedWrite& write) {
+  return write.kind == pb::Write::PUT && !write.if_value && !write.if_present &&
+         !write.return_previous;
 }
 
 // The first end after the group's time among these keys below a node, in which no hold ends before
@@ -129,9 +129,15 @@ bool HoldEnds::awaits_time(const pb::Continuation& prepare, uint64_t as_of_ms) {
   return true;
 }
 
+uint64_t HoldEnds::first_end_under(const group::LoggedWrite& write, const LoggedWrites& others) {
+  return is_blind(write) ? tree::kNoExpiry : others.first_end_on(write.key);
+}
+
 uint64_t HoldEnds::first_end_under(const pb::Continuation& write,
                                    const LoggedWrites& others) const {
-  if (is_blind(write.write())) return tree::kNoExpiry;
+  if (walk::traits_of(write.write().kind()).reach == walk::Reach::kOneKey) {
+    return first_end_under(group::LoggedWrite::of(write.key(), write.write()), others);
+  }
   uint64_t first_ms = tree::kNoExpiry;
   bool has_other_keys = walk::travels(write.write().kind());
   if (has_other_keys) {

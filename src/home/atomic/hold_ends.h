@@ -33,6 +33,8 @@ class HoldEnds {
   // No later than the first end of a hold in this group that the write would rest on, if it were
   // logged now, behind the others. That includes the holds that those will make. Or kNoExpiry.
   uint64_t first_end_under(const pb::Continuation& write, const LoggedWrites& others) const;
+  // The same for a write to one key.
+  static uint64_t first_end_under(const group::LoggedWrite& write, const LoggedWrites& others);
   // Whether a write that would rest on that end must wait. A call that came after the end may have
   // overtaken it, if that call did not have a majority tell the time. So near an end the home asks
   // for the time once, and from then on has every call do so.

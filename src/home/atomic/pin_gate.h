@@ -31,6 +31,11 @@ class PinGate {
     return leadership_.group().intents().has_pins() || !contended_.empty() ||
            !reservations_.empty();
   }
+  // The same for a write to just this key.
+  bool may_hold_up(std::string_view key) const {
+    return leadership_.group().intents().blocks(key, group::Access::kWrite) ||
+           contended_.contains(key);
+  }
   // The write's name and age. `attempt` is null unless it has one.
   Reservations::Waiter identify(const pb::Continuation& write, const pb::Attempt* attempt) const;
   // Looks at the write's keys in this group. `holder` is its attempt, if that may hold pins.

@@ -60,11 +60,8 @@ class Expirer {
   }
   // The same for a lookup, which waits for its own row only. A leaf that is emptied is merged with
   // its neighbour, so a wait for the whole leaf could become a wait for a long run of leaves.
-  bool delays_lookup(const tree::Node& leaf, std::string_view key) {
-    if (leaf.summary().earliest_expiry == tree::kNoExpiry) return false;
-    const std::optional<tree::Row> row = leaf.find(key);
-    return row && row->expiry != tree::kNoExpiry &&
-           prioritize_if_overdue(leaf, row->expiry, /*age_ms=*/0);
+  bool delays_lookup(const tree::Node& leaf, const tree::Row& row) {
+    return row.expiry != tree::kNoExpiry && prioritize_if_overdue(leaf, row.expiry, /*age_ms=*/0);
   }
   // True if a write must wait because its row's time has come, but the group's time, by which the
   // write will be judged, lags. The leaf is null if it is not in memory.

@@ -24,6 +24,7 @@
 #include "base/clock.h"
 #include "group/group.h"
 #include "home/time/votes.h"
+#include "net/answer_section.h"
 #include "net/transport.h"
 #include "replica/replica.h"
 
@@ -56,13 +57,19 @@ class MemberClocks {
   std::optional<uint64_t> hold_start_ms() const;
   // The time that the ends of holds count from. Of two votes that differ, either may be right, so
   // both are told.
-  template <typename ReplyOrUpdate>
-  void tell_rows_time(ReplyOrUpdate& message) const {
-    if (earliest_ms() == 0) return;
+  net::HoldTimes times_of(uint64_t expiry_ms) const {
+    if (earliest_ms() == 0) return {.expiry_ms = expiry_ms};
     const uint64_t time_ms = std::max(group_.time().now_ms(), earliest_ms());
     const bool tells_both = reading().latest_ms > time_ms + kLeastToldSpreadMs;
-    message.set_rows_time_ms(tells_both ? reading().latest_ms : time_ms);
-    message.set_earlier_rows_time_ms(tells_both ? time_ms : 0);
+    return {.expiry_ms = expiry_ms,
+            .rows_time_ms = tells_both ? reading().latest_ms : time_ms,
+            .earlier_rows_time_ms = tells_both ? time_ms : 0};
+  }
+  template <typename ReplyOrUpdate>
+  void tell_rows_time(ReplyOrUpdate& message) const {
+    const net::HoldTimes times = times_of(tree::kNoExpiry);
+    message.set_rows_time_ms(times.rows_time_ms);
+    message.set_earlier_rows_time_ms(times.earlier_rows_time_ms);
   }
 
   // What the member's steady clock will say when its vote reaches `time_ms`, so that the member can

@@ -12,9 +12,9 @@ namespace {
 // With keys of the greatest length, an outage then takes 64 KiB.
 constexpr int kMostListedRanges = 32;
 
-bool stops(const Obstacle& obstacle, const pb::Continuation& operation) {
-  return (walk::changes_state(operation) ? obstacle.writes : obstacle.reads) &&
-         (!obstacle.range || obstacle.range->contains(walk::position_of(operation)));
+bool stops(const Obstacle& obstacle, const Touch& operation) {
+  return (operation.is_write ? obstacle.writes : obstacle.reads) &&
+         (!obstacle.range || obstacle.range->contains(operation.at));
 }
 
 void add_range(const KeyRange& range, pb::Outage& outage) {
@@ -119,7 +119,7 @@ void OutageTracker::watch(GroupId group, const pb::Continuation& operation, pb::
   if (has_obstacle_for(group, operation)) return;
   std::vector<Watch>& watches = watches_[group];
   for (Watch& watch : watches) {
-    if (!stops(watch.episode.obstacle, operation)) continue;
+    if (!stops(watch.episode.obstacle, touch_of(operation))) continue;
     watch.episode.obstacle.cause = cause;
     watch.episode.last_seen = now;
     return;
@@ -130,13 +130,16 @@ void OutageTracker::watch(GroupId group, const pb::Continuation& operation, pb::
   watches.push_back({{obstacle, now - waited, now}, operation.key(), operation.before()});
 }
 
-void OutageTracker::narrow_watches(const pb::Continuation& operation) {
-  const auto watches = watches_.find(GroupId{operation.group()});
-  // A version check is answered even if the home cannot read the leaf.
-  if (watches == watches_.end() || operation.has_check()) return;
+Touch touch_of(const pb::Continuation& operation) {
+  return {GroupId{operation.group()}, walk::position_of(operation), walk::changes_state(operation)};
+}
+
+void OutageTracker::narrow_watches(const Touch& operation) {
+  const auto watches = watches_.find(operation.group);
+  if (watches == watches_.end()) return;
   std::erase_if(watches->second, [&](Watch& watch) {
     if (!stops(watch.episode.obstacle, operation)) return false;
-    const std::string& served = operation.key();
+    const std::string_view served = operation.at.key;
     if (served == watch.key) return true;
     KeyRange& range = *watch.episode.obstacle.range;
     // An empty key is the start of the key space, or in a reverse scan its end.
@@ -166,8 +169,9 @@ std::optional<pb::Outage::Cause> OutageTracker::stall_of(GroupId group) const {
 bool OutageTracker::has_obstacle_for(GroupId group, const pb::Continuation& operation) const {
   const auto examined = examined_.find(group);
   return examined != examined_.end() &&
-         std::ranges::any_of(examined->second.episodes,
-                             [&](const Episode& each) { return stops(each.obstacle, operation); });
+         std::ranges::any_of(examined->second.episodes, [&](const Episode& each) {
+           return stops(each.obstacle, touch_of(operation));
+         });
 }
 
 const replica::Replica* OutageTracker::reporter_of(GroupId group, const Episode& episode) const {
@@ -227,7 +231,7 @@ std::vector<pb::Outage> OutageTracker::report() const {
 void OutageTracker::explain(const pb::Continuation& operation, pb::Reply& refusal) {
   const auto explains = [&](GroupId group, const Episode& episode) {
     const replica::Replica* replica = reporter_of(group, episode);
-    if (replica == nullptr || !stops(episode.obstacle, operation)) return false;
+    if (replica == nullptr || !stops(episode.obstacle, touch_of(operation))) return false;
     const group::OwnedBranch* owned =
         group_of(*replica).owned_branches().find(walk::position_of(operation));
     if (!episode.obstacle.range && owned == nullptr) return false;

@@ -29,6 +29,15 @@
 
 namespace roamtree::home {
 
+// Where an operation is, and what it does there.
+struct Touch {
+  GroupId group;
+  Position at;
+  bool is_write;
+};
+
+Touch touch_of(const pb::Continuation& operation);
+
 class OutageTracker {
  public:
   OutageTracker(const OutageSettings& settings, const net::Transport& transport,
@@ -40,6 +49,10 @@ class OutageTracker {
 
   // These four note what a home has done with an operation. `led` is the home's replica.
   void note_served(const pb::Continuation& operation) {
+    // A version check is answered even if the home cannot read the leaf.
+    if (!watches_.empty() && !operation.has_check()) narrow_watches(touch_of(operation));
+  }
+  void note_served(const Touch& operation) {
     if (!watches_.empty()) narrow_watches(operation);
   }
   void note_refusal(const replica::Replica& led, const pb::Continuation& operation,
@@ -77,7 +90,7 @@ class OutageTracker {
 
   void watch(GroupId group, const pb::Continuation& operation, pb::Outage::Cause cause,
              const KeyRange& range, Instant now, Duration waited = {});
-  void narrow_watches(const pb::Continuation& operation);
+  void narrow_watches(const Touch& operation);
   // Why the group applies no entries, if it does not.
   std::optional<pb::Outage::Cause> stall_of(GroupId group) const;
   bool has_obstacle_for(GroupId group, const pb::Continuation& operation) const;

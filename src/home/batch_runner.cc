@@ -1,0 +1,311 @@
+#include "home/batch_runner.h"
+
+#include <algorithm>
+
+#include "base/bound.h"
+#include "base/probes.h"
+#include "home/eras.h"
+#include "walk/flat_calls.h"
+
+namespace roamtree::home {
+namespace {
+
+// Only the simulator reaches this, which thus inflates calls at every stage of their way.
+const Bound kMostFlatInARow{"flat calls in a row at a home", SIZE_MAX, /*least=*/0};
+// The room for answers is looked at again after this many bytes of them.
+const Bound kBytesBetweenLooks{"bytes of flat answers in a run", 16 << 10, /*least=*/1};
+// The calls of a queue are run in batches of this size, with a look at the clock after each.
+const Bound kMostReleased{"waiting flat calls in a batch", 256, /*least=*/1};
+// An offer needs a reply of its own, which costs as much as ten flat answers. So a batch makes one,
+// and then one for this many reads.
+constexpr size_t kReadsPerOffer = 128;
+// A call waits for a node as it is for one part in this many of its time. It is then inflated, and
+// is rejected in time if it must be (wait_queue.h).
+constexpr int kColdWaitDivisor = 8;
+// How often a home whose calls wait for a majority looks whether it is still followed.
+constexpr Duration kFollowedCheckInterval = 10ms;
+
+pb::Continuation inflated(const ArrivedCalls& from, std::string_view bytes, Instant now) {
+  pb::Continuation continuation;
+  inflate(from, bytes, continuation);
+  const auto waited_ms = static_cast<uint64_t>(std::max(now - from.at, Duration{}) / 1ms);
+  const uint64_t timeout_ms = continuation.timeout_ms();
+  continuation.set_timeout_ms(timeout_ms - std::min(waited_ms, timeout_ms / 2));
+  return continuation;
+}
+
+}  // namespace
+
+void BatchRunner::run(std::span<const ArrivedCalls> batch, Instant now) {
+  now_ = now;
+  parts_.leadership.refresh_clocks(now);
+  open_ = parts_.gates.ask_for_batch(now);
+  ticket_.reset();
+  reads_since_offer_ = kReadsPerOffer;
+  const Era known_era = parts_.transport.era();
+  for (const ArrivedCalls& from : batch) {
+    const bool is_given_up = holds_keys_from_before(std::max(from.section.header.era, known_era),
+                                                    parts_.leadership.group());
+    net::FlatCall flat;
+    for (net::CallReader calls(from.section.calls); calls.next(flat);) {
+      if (is_given_up) {
+        to_inflate_.push_back({&from, calls.last()});
+      } else {
+        add(from, flat, calls.last());
+      }
+    }
+  }
+  run_reads();
+  run_writes();
+  end_provisional_answers();
+  parts_.responder.send_flat_answers();
+  count_bytes();
+  inflate_others();
+}
+
+void BatchRunner::add(const ArrivedCalls& from, const net::FlatCall& flat, std::string_view bytes) {
+  const bool is_write = flat.is_write();
+  const Position at = flat.position();
+  const group::OwnedBranch* owned = parts_.leadership.group().owned_branches().find(at);
+  if (!(is_write ? open_.to_writes : open_.to_reads) || owned == nullptr || owned->sealed_for ||
+      (!open_.to_all_keys && parts_.gates.is_being_moved(at)) ||
+      kMostFlatInARow.is_reached_by(flat_in_a_row_++)) [[unlikely]] {
+    flat_in_a_row_ = 0;
+    return to_inflate_.push_back({&from, bytes});
+  }
+  Descents& next = is_write ? writes_ : reads_;
+  next.calls[next.count] = {flat, bytes, &from, owned};
+  next.descents[next.count] = {.source = at.before ? nullptr : &parts_.leadership.nodes(),
+                               .root = owned->branch.root,
+                               .key = flat.key,
+                               .rows = flat.is_scan() ? std::max<size_t>(flat.limit, 1) : 1};
+  if (++next.count < tree::kMostDescents) return;
+  is_write ? run_writes() : run_reads();
+}
+
+void BatchRunner::run_reads() {
+  const size_t count = std::exchange(reads_.count, 0);
+  if (count == 0) return;
+  flow::Timing timing(parts_.transport.meter(), flow::Work::kRead, 0);
+  tree::locate(std::span(reads_.descents).first(count));
+  for (size_t index = 0; index < count; index++) {
+    const Call& call = reads_.calls[index];
+    const Progress progress = read(call, place_of(call, reads_.descents[index].place));
+    if (progress == Progress::kDone) [[likely]] {
+      timing.add_count(1);
+    } else {
+      put_off(call, progress);
+    }
+  }
+}
+
+void BatchRunner::run_writes() {
+  const size_t count = std::exchange(writes_.count, 0);
+  if (count == 0) return;
+  flow::Timing timing(parts_.transport.meter(), flow::Work::kWrite, 0);
+  tree::locate(std::span(writes_.descents).first(count));
+  for (size_t index = 0; index < count; index++) {
+    const Call& call = writes_.calls[index];
+    const Progress progress = write(call, place_of(call, writes_.descents[index].place));
+    if (progress != Progress::kDone) put_off(call, progress);
+    if (progress == Progress::kDone || progress == Progress::kNeedsContinuation)
+      timing.add_count(1);
+  }
+}
+
+// A node that is missing is read at once if that is quick, and otherwise begins to load.
+tree::Place BatchRunner::place_of(const Call& call, tree::Place located) const {
+  if (located.leaf != nullptr) [[likely]] {
+    return located;
+  }
+  const Position at = call.flat.position();
+  const tree::Node* leaf = tree::descend(parts_.leadership.nodes(), call.owned->branch, at);
+  return leaf == nullptr ? tree::Place{} : tree::Place{leaf, leaf->lower_bound(at.key)};
+}
+
+Progress BatchRunner::read(const Call& call, tree::Place place) {
+  if (place.leaf == nullptr) return Progress::kNeedsNode;
+  const net::CallSection& section = call.from->section;
+  if (!call.from->is_confirmed && is_due_offer(section, *place.leaf)) return Progress::kNeedsOffer;
+  net::AnswerWriter* answers = nullptr;
+  if (is_confirmed(*call.from)) {
+    end_provisional_answers();
+    if (!has_room_for_answers(section)) return Progress::kNeedsContinuation;
+    answers = &parts_.responder.answer_flat(parts_.leadership, section, flow::Urgency::kAtOnce);
+  } else if (answers = provisional_answers_to(*call.from); answers == nullptr) {
+    return has_room_for_answers(section) ? Progress::kNeedsTime : Progress::kNeedsContinuation;
+  }
+  const uint32_t age_ms = section.header.age_ms;
+  const Progress progress =
+      call.flat.is_scan() ? parts_.reader.scan(call.flat, age_ms, *call.owned, place, *answers)
+                          : parts_.reader.look_up(call.flat, age_ms, place, *answers);
+  if (progress == Progress::kDone) parts_.responder.note_served(section, call.flat);
+  return progress;
+}
+
+bool BatchRunner::is_due_offer(const net::CallSection& section, const tree::Node& leaf) {
+  const auto policy = static_cast<Policy>(section.header.policy);
+  const PeerId holder = policy == Policy::kRepeat ? section.caller() : section.sender;
+  const bool may_offer = reads_since_offer_++ >= kReadsPerOffer || policy == Policy::kRepeat;
+  if (!parts_.mirror_service.repeats(policy, holder, leaf) || !may_offer ||
+      !parts_.mirror_service.chooses_to_offer(policy)) {
+    return false;
+  }
+  reads_since_offer_ = 0;
+  return true;
+}
+
+Progress BatchRunner::write(const Call& call, tree::Place place) {
+  group::LoggedWrite write = write_of(call.from->section.header, call.flat);
+  if (!is_confirmed(*call.from) && parts_.writer.depends_on_time(write, place)) {
+    return Progress::kNeedsTime;
+  }
+  return parts_.atomic_writes.write(write, place.leaf, *call.from, call.bytes, now_);
+}
+
+bool BatchRunner::is_confirmed(const ArrivedCalls& from) const {
+  return from.is_confirmed || open_.without_majority;
+}
+
+bool BatchRunner::has_room_for_answers(const net::CallSection& section) const {
+  return !parts_.transport.is_full(section.owners_priority) &&
+         !parts_.transport.would_clog(section.sender, section);
+}
+
+// Null if there is no room for more.
+net::AnswerWriter* BatchRunner::provisional_answers_to(const ArrivedCalls& from) {
+  const bool has_room = answering_ != nullptr && fields_->size() < fields_full_at_;
+  if (has_room && answering_ == &from) [[likely]] {
+    return &*answers_;
+  }
+  const net::CallSection& section = from.section;
+  if (!has_room || answering_->section.sender != section.sender ||
+      answering_->witnessed_flush != from.witnessed_flush ||
+      answering_->section.owners_priority != section.owners_priority) {
+    end_provisional_answers();
+    if (!has_room_for_answers(section)) return nullptr;
+    fields_ = parts_.provisional.begin(section.sender, from.witnessed_flush);
+    if (fields_ == nullptr) return nullptr;
+    fields_full_at_ = fields_->size() + kBytesBetweenLooks.value();
+  }
+  if (answering_ == nullptr ||
+      net::AnswerHeader::of(answering_->section) != net::AnswerHeader::of(section)) {
+    answers_.emplace(*fields_, parts_.responder.header_for(parts_.leadership, section));
+  }
+  answering_ = &from;
+  return &*answers_;
+}
+
+void BatchRunner::end_provisional_answers() {
+  if (std::exchange(answering_, nullptr) == nullptr) return;
+  answers_.reset();
+  kBytesBetweenLooks.note_use(fields_->size() + kBytesBetweenLooks.value() - fields_full_at_);
+  parts_.provisional.end();
+}
+
+void BatchRunner::put_off(const Call& call, Progress progress) {
+  const ArrivedCalls& from = *call.from;
+  if (progress == Progress::kNeedsTime && !is_confirmed(from) && has_room_in(unconfirmed_)) {
+    RT_REACHED("home: a flat call waited for a majority");
+    if (!ticket_) ticket_ = parts_.leadership.take_read_ticket();
+    ArrivedCalls waiting = from;
+    waiting.ticket = *ticket_;
+    return unconfirmed_.push(waiting, call.bytes);
+  }
+  const Duration timeout = std::chrono::milliseconds(from.section.header.timeout_ms);
+  const Instant due = from.at + std::min(timeout, settings_.max_wait) / kColdWaitDivisor;
+  if (progress == Progress::kNeedsNode && now_ < due && has_room_in(cold_)) {
+    RT_REACHED("home: a flat call waited for a node");
+    if (cold_.empty()) loads_seen_ = parts_.leadership.nodes().loads_completed();
+    cold_due_ = std::min(cold_due_, due);
+    return cold_.push(from, call.bytes);
+  }
+  to_inflate_.push_back({&from, call.bytes, progress == Progress::kNeedsOffer});
+}
+
+// Half of the memory is left to continuations, some of which end the waits of others.
+bool BatchRunner::has_room_in(const CallQueue& queue) const {
+  const size_t own_bytes = unconfirmed_.bytes() + cold_.bytes() + thawing_.bytes();
+  return queue.size() < settings_.max_waiting &&
+         budget_->bytes - counted_bytes_ + own_bytes < settings_.max_waiting_bytes / 2;
+}
+
+void BatchRunner::count_bytes() {
+  const size_t bytes = unconfirmed_.bytes() + cold_.bytes() + thawing_.bytes();
+  budget_->bytes += bytes - std::exchange(counted_bytes_, bytes);
+}
+
+void BatchRunner::inflate_others() {
+  for (const ToInflate& call : to_inflate_) {
+    pb::Continuation continuation = inflated(*call.from, call.bytes, now_);
+    parts_.mirror_service.decide_next_offer(call.offers);
+    take_(continuation, *call.from);
+    parts_.mirror_service.decide_next_offer(std::nullopt);
+  }
+  to_inflate_.clear();
+}
+
+Instant BatchRunner::turn(Instant now) {
+  const Instant confirmed_wake = release_confirmed(now);
+  const Instant cold_wake = release_cold(now);
+  count_bytes();
+  for (CallQueue* queue : {&unconfirmed_, &cold_, &thawing_}) queue->trim();
+  const Instant wake = std::min(confirmed_wake, cold_wake);
+  if (unconfirmed_.empty()) return wake;
+  // A lone voter's round ends with this turn, and no packet will say so.
+  const bool is_alone = parts_.leadership.replica().members().size() == 1;
+  return is_alone ? now : std::min(wake, now + kFollowedCheckInterval);
+}
+
+// While a majority answers, it may just be far away, and the calls wait on. If it falls silent they
+// are all run, and so inflated, since the gates are then closed.
+Instant BatchRunner::release_confirmed(Instant now) {
+  if (unconfirmed_.empty()) return kNever;
+  const raft::ReadTicket confirmed = parts_.leadership.confirmed_reads();
+  const bool is_followed = parts_.leadership.is_followed(now);
+  if (is_followed && unconfirmed_.front().ticket > confirmed) return kNever;
+  parts_.leadership.reread_clocks();
+  const bool is_done = run_from(unconfirmed_, now, [&](ArrivedCalls& call) {
+    call.is_confirmed = call.ticket <= confirmed;
+    return call.is_confirmed || !is_followed;
+  });
+  return is_done ? kNever : now;
+}
+
+// All are run after each load, since the pager may have dropped what some of them asked for.
+Instant BatchRunner::release_cold(Instant now) {
+  if (thawing_.empty() && !cold_.empty() &&
+      (parts_.leadership.nodes().loads_completed() != loads_seen_ || now >= cold_due_)) {
+    std::swap(cold_, thawing_);
+    cold_due_ = kNever;
+  }
+  return run_from(thawing_, now, [](ArrivedCalls&) { return true; }) ? cold_due_ : now;
+}
+
+bool BatchRunner::run_from(CallQueue& queue, Instant now,
+                           absl::FunctionRef<bool(ArrivedCalls&)> is_due) {
+  while (!queue.empty()) {
+    released_.clear();
+    for (; !queue.empty() && !kMostReleased.is_reached_by(released_.size()); queue.pop()) {
+      ArrivedCalls call = queue.front();
+      if (!is_due(call)) break;
+      released_.push_back(call);
+    }
+    if (released_.empty()) break;
+    run(released_, now);
+    if (!queue.empty() && parts_.clock.now() >= budget_->retry_until) return false;
+  }
+  return true;
+}
+
+void BatchRunner::step_down(std::vector<pb::Continuation>& waiting) {
+  const Instant now = parts_.clock.now();
+  for (CallQueue* queue : {&thawing_, &cold_, &unconfirmed_}) {
+    for (; !queue->empty(); queue->pop()) {
+      const ArrivedCalls call = queue->front();
+      waiting.push_back(inflated(call, call.section.calls, now));
+    }
+  }
+}
+
+}  // namespace roamtree::home

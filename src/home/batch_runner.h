@@ -1,0 +1,134 @@
+// Runs the flat calls (net/section.h) that one packet brings to a home, as one batch.
+//
+// The gates are asked once for the batch (gates.h). The places of its keys are then found sixteen
+// at a time (tree/locate.h). The Reader writes each answer straight into the buffer that will be
+// sent, and the Writer logs each write with its return address.
+//
+// Two waits are usual, and a call stays flat through them: for a majority, as a write does that
+// takes or may meet a hold, and for a node that is not in memory. Each queue is run again as a
+// batch, and only when what it waits for has come.
+//
+// Whatever else a call meets, it is *inflated*: it becomes a continuation, and goes through the
+// gates by itself. Up to then it has had no effect, so that is as if it had come a little later.
+// Every refusal, timeout and correction of a route is therefore made for a continuation.
+#pragma once
+
+#include <array>
+#include <functional>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "home/call_queue.h"
+#include "home/gates.h"
+#include "home/reader.h"
+
+namespace roamtree::home {
+
+class BatchRunner {
+ public:
+  struct Parts {
+    const Clock& clock;
+    net::Transport& transport;
+    Responder& responder;
+    Leadership& leadership;
+    const Gates& gates;
+    MirrorService& mirror_service;
+    ProvisionalAnswers& provisional;
+    Reader& reader;
+    const Writer& writer;
+    AtomicWrites& atomic_writes;
+  };
+  // Goes on with a call that has been inflated.
+  using Take = std::function<void(pb::Continuation&, const ArrivedCalls&)>;
+
+  BatchRunner(const Parts& parts, const WaitSettings& settings, std::shared_ptr<WaitBudget> budget,
+              Take take)
+      : parts_(parts), settings_(settings), budget_(std::move(budget)), take_(std::move(take)) {}
+  BatchRunner(const BatchRunner&) = delete;
+  BatchRunner& operator=(const BatchRunner&) = delete;
+  ~BatchRunner() { budget_->bytes -= counted_bytes_; }
+
+  void run(std::span<const ArrivedCalls> batch, Instant now);
+  // Runs the calls that need wait no longer. Returns when it should next be called.
+  Instant turn(Instant now);
+  // Adds the calls that wait.
+  void step_down(std::vector<pb::Continuation>& waiting);
+
+ private:
+  struct Call {
+    net::FlatCall flat;
+    std::string_view bytes;
+    const ArrivedCalls* from = nullptr;
+    const group::OwnedBranch* owned = nullptr;
+  };
+  // Calls whose places will be found together.
+  struct Descents {
+    std::array<Call, tree::kMostDescents> calls;
+    std::array<tree::Descent, tree::kMostDescents> descents;
+    size_t count = 0;
+  };
+  struct ToInflate {
+    const ArrivedCalls* from;
+    std::string_view bytes;
+    // Whether its reply is to offer a mirror, if that has been decided.
+    std::optional<bool> offers;
+  };
+
+  void add(const ArrivedCalls& from, const net::FlatCall& flat, std::string_view bytes);
+  void run_reads();
+  void run_writes();
+  tree::Place place_of(const Call& call, tree::Place located) const;
+  Progress read(const Call& call, tree::Place place);
+  bool is_due_offer(const net::CallSection& section, const tree::Node& leaf);
+  Progress write(const Call& call, tree::Place place);
+  net::AnswerWriter* provisional_answers_to(const ArrivedCalls& from);
+  void end_provisional_answers();
+  bool has_room_for_answers(const net::CallSection& section) const;
+  bool is_confirmed(const ArrivedCalls& from) const;
+  void put_off(const Call& call, Progress progress);
+  bool has_room_in(const CallQueue& queue) const;
+  void inflate_others();
+
+  Instant release_confirmed(Instant now);
+  Instant release_cold(Instant now);
+  // Runs the oldest calls of the queue, for as long as `is_due`. False if the turn's time ran out.
+  bool run_from(CallQueue& queue, Instant now, absl::FunctionRef<bool(ArrivedCalls&)> is_due);
+  void count_bytes();
+
+  const Parts parts_;
+  const WaitSettings& settings_;
+  const std::shared_ptr<WaitBudget> budget_;
+  const Take take_;
+
+  // These last for one batch.
+  Instant now_;
+  Gates::Openings open_;
+  Descents reads_;
+  Descents writes_;
+  std::vector<ToInflate> to_inflate_;
+  std::optional<raft::ReadTicket> ticket_;
+  // The reads that have been answered since one was sent on to get an offer.
+  size_t reads_since_offer_ = 0;
+  // The calls that the open section of provisional answers is for, and where it lies.
+  const ArrivedCalls* answering_ = nullptr;
+  std::string* fields_ = nullptr;
+  size_t fields_full_at_ = 0;
+  std::optional<net::AnswerWriter> answers_;
+
+  // Calls that wait for a majority, in the order of their tickets.
+  CallQueue unconfirmed_;
+  // Calls that wait for a node; and those of them that are being run again.
+  CallQueue cold_;
+  CallQueue thawing_;
+  uint64_t loads_seen_ = 0;
+  // When the first of them will have waited too long to stay flat.
+  Instant cold_due_ = kNever;
+  // How much of the queues the budget counts.
+  size_t counted_bytes_ = 0;
+
+  std::vector<ArrivedCalls> released_;
+  size_t flat_in_a_row_ = 0;
+};
+
+}  // namespace roamtree::home
