@@ -26,10 +26,10 @@ uint64_t count_at(const Counts& counts, int index) {
   return index < counts.size() ? counts[index] : 0;
 }
 
-void note(pb::Latencies& latencies, Duration took) {
+void note(pb::Latencies& latencies, Duration took, uint64_t count) {
   const auto bucket = static_cast<int>(std::ranges::lower_bound(kBounds, took) - kBounds.begin());
-  count_at(*latencies.mutable_counts(), bucket)++;
-  latencies.set_total_ns(latencies.total_ns() + took.count());
+  count_at(*latencies.mutable_counts(), bucket) += count;
+  latencies.set_total_ns(latencies.total_ns() + took.count() * count);
 }
 
 uint64_t count_of(const pb::Latencies& latencies) {

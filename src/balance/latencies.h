@@ -15,7 +15,7 @@ inline constexpr auto kBounds = std::to_array<Duration>(
     {50us, 100us, 200us, 300us, 500us, 700us, 1ms,   1500us, 2ms,   3ms, 5ms, 7ms, 10ms, 15ms,
      20ms, 30ms,  50ms,  70ms,  100ms, 150ms, 200ms, 300ms,  500ms, 1s,  2s,  5s,  10s});
 
-void note(pb::Latencies& latencies, Duration took);
+void note(pb::Latencies& latencies, Duration took, uint64_t count = 1);
 uint64_t count_of(const pb::Latencies& latencies);
 // Interpolated within its bucket, as Prometheus does. Zero if there are none.
 Duration quantile(const pb::Latencies& latencies, double share);

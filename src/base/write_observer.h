@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string_view>
 #include <tuple>
+#include <utility>
 
 #include "base/keys.h"
 
@@ -14,12 +15,14 @@ class WriteObserver {
  public:
   // A request ID of either kind, and the nonce of the call.
   using Name = std::tuple<std::string_view, uint64_t, uint64_t, uint64_t>;
+  // A client, and its serial number for a call.
+  using Call = std::pair<const void*, uint64_t>;
 
   virtual ~WriteObserver() = default;
 
-  // A client has begun a call, and later attempts a write. `call` tells it from other open ones.
-  virtual void note_call(const void* call) = 0;
-  virtual void note_attempt(const void* call, const Name& name) = 0;
+  // A client has begun a call, and later attempts a write.
+  virtual void note_call(Call call) = 0;
+  virtual void note_attempt(Call call, const Name& name) = 0;
   // A replica has carried out the write of that name, as far as it concerns these keys.
   virtual void note_effect(const Name& name, const KeyRange& keys) = 0;
 };

@@ -111,10 +111,17 @@ void AbandonedWrites::add(pb::Continuation attempt, OpenWrite& open) {
   writes_.emplace(number, std::move(write));
 }
 
-bool AbandonedWrites::are_too_many_for(const pb::Continuation& attempt, GroupId group) const {
-  if (writes_.size() < kMostPerGroup || attempt.write().kind() == pb::Write::CANCEL) return false;
+bool AbandonedWrites::are_too_many_at(GroupId group) const {
+  if (writes_.size() < kMostPerGroup) return false;
   const auto count = count_by_group_.find(group);
   return count != count_by_group_.end() && count->second >= kMostPerGroup;
+}
+
+bool AbandonedWrites::touches(const net::FlatCall& call) const {
+  KeyRange keys{std::string(call.key),
+                call.is_scan() ? std::string(call.bound()) : successor_of(call.key)};
+  if (call.position().before) std::swap(keys.low, keys.high);
+  return nearest_in(keys, /*reverse=*/false).has_value();
 }
 
 bool AbandonedWrites::meets(pb::Continuation& attempt) {

@@ -33,6 +33,7 @@
 #include "base/key_ranges.h"
 #include "client/call.h"
 #include "client/request_id.h"
+#include "net/section.h"
 
 namespace roamtree::client {
 
@@ -49,10 +50,15 @@ class AbandonedWrites {
   bool holds_up(pb::Continuation& attempt, const Call& call) {
     return !writes_.empty() && !call.seeks_record() && meets(attempt);
   }
+  // Whether `holds_up` could have anything to do for such a call.
+  bool may_hold_up(const net::FlatCall& call) const { return !writes_.empty() && touches(call); }
   bool empty() const { return writes_.empty(); }
   bool is_following_any() const { return followed_ > 0; }
   // If so, the attempt must wait, since each write that goes there may add another to remember.
-  bool are_too_many_for(const pb::Continuation& attempt, GroupId group) const;
+  bool are_too_many_for(const pb::Continuation& attempt, GroupId group) const {
+    return attempt.write().kind() != pb::Write::CANCEL && are_too_many_at(group);
+  }
+  bool are_too_many_at(GroupId group) const;
 
   // Returns a call that should start now, or null.
   std::unique_ptr<Call> next_cancellation();
@@ -76,6 +82,7 @@ class AbandonedWrites {
     KeyRange keys;
   };
 
+  bool touches(const net::FlatCall& call) const;
   bool meets(pb::Continuation& attempt);
   bool shorten_scan(pb::Continuation& attempt);
   // The overlap that begins first in `range`, or in reverse the one that ends last.

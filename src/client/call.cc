@@ -72,13 +72,7 @@ class WriteCall final : public ValueCall {
         options_(std::move(options)) {}
 
   std::string input_error() const override {
-    if (kind_ == pb::Write::INSERT && (options_.if_value || options_.if_present)) {
-      return "An insert needs an absent key; use put with if_value or if_present.";
-    }
-    if (options_.ttl && kind_ == pb::Write::DELETE) return "An erase takes no time to live.";
-    if (std::string wrong = ttl_error(options_.ttl); !wrong.empty()) return wrong;
-    if (!options_.if_value) return row_error(row_.key, row_.value);
-    return row_error(row_.key, std::max(row_.value, *options_.if_value, is_shorter));
+    return write_error(kind_, row_.key, row_.value, options_);
   }
 
   void describe(pb::Continuation& continuation) const override {
@@ -106,8 +100,6 @@ class WriteCall final : public ValueCall {
   void switch_to_request_id() override { options_.make_request_id = true; }
 
  private:
-  static bool is_shorter(const std::string& a, const std::string& b) { return a.size() < b.size(); }
-
   const pb::Write::Kind kind_;
   const Row row_;
   WriteOptions options_;
@@ -125,8 +117,7 @@ class ScanCall final : public Call {
         bound_(std::move(reverse_ ? options.from : options.to)) {}
 
   std::string input_error() const override {
-    // One byte more, so that a caller can resume just after the longest key.
-    if (std::max(cursor_.size(), bound_.size()) <= kMaxKeyBytes + 1) return "";
+    if (are_scan_bounds(cursor_, bound_)) return "";
     return fmt::format("A bound of the scan is too long; use at most {} bytes.", kMaxKeyBytes);
   }
 
@@ -461,6 +452,17 @@ class InspectCall final : public ResultCall {
 };
 
 }  // namespace
+
+std::string write_error(pb::Write::Kind kind, std::string_view key, std::string_view value,
+                        const WriteOptions& options) {
+  if (kind == pb::Write::INSERT && (options.if_value || options.if_present)) {
+    return "An insert needs an absent key; use put with if_value or if_present.";
+  }
+  if (options.ttl && kind == pb::Write::DELETE) return "An erase takes no time to live.";
+  if (std::string wrong = ttl_error(options.ttl); !wrong.empty()) return wrong;
+  const bool is_condition_longer = options.if_value && options.if_value->size() > value.size();
+  return row_error(key, is_condition_longer ? *options.if_value : value);
+}
 
 std::unique_ptr<Call> lookup_call(std::string key, Client::Callback done) {
   return std::make_unique<LookupCall>(std::move(key), std::move(done));

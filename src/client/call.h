@@ -82,6 +82,14 @@ class Call {
   virtual void finish(Outcome outcome, std::string message) = 0;
 };
 
+// A sentence on what is wrong with the arguments of a put, an insert or an erase, or "".
+std::string write_error(pb::Write::Kind kind, std::string_view key, std::string_view value,
+                        const WriteOptions& options);
+// A bound may be a byte longer than a key, so that a caller can resume just after the longest.
+inline bool are_scan_bounds(std::string_view one, std::string_view other) {
+  return std::max(one.size(), other.size()) <= kMaxKeyBytes + 1;
+}
+
 std::unique_ptr<Call> lookup_call(std::string key, Client::Callback done);
 std::unique_ptr<Call> write_call(pb::Write::Kind kind, std::string key, std::string value,
                                  WriteOptions options, Client::Callback done);

@@ -45,9 +45,8 @@ void Engine::draw_names() {
 
 void Engine::start(std::unique_ptr<Call> call, Timeout timeout) {
   PendingCall& pending = pending_calls_.add(std::move(call));
-  if (write_observer != nullptr) write_observer->note_call(pending.call.get());
-  pending.timeout =
-      std::min<Duration>(timeout.value_or(settings_.options.timeout), kLongestTimeout);
+  if (write_observer != nullptr) write_observer->note_call({this, pending.serial});
+  pending.timeout = timeout_of(timeout);
   pending.started_at = clock_.now();
   pending.deadline = pending.started_at + pending.timeout;
   pending.label = std::exchange(next_label_, {});
@@ -56,10 +55,13 @@ void Engine::start(std::unique_ptr<Call> call, Timeout timeout) {
 }
 
 void Engine::launch_waiting() {
-  if (!starting_.empty()) draw_names();
+  // Its callbacks may start calls, which are then named with the rest.
+  give_up_unwanted();
+  if (!has_calls_to_launch()) return;
+  draw_names();
+  flat_calls_.launch();
   launching_.clear();
   launching_.swap(starting_);
-  give_up_unwanted();
   for (size_t index = 0; index < launching_.size(); index++) {
     if (index % kLaunchesPerReading == 0) clock_.begin_batch();
     PendingCall* pending = pending_calls_.find(launching_[index]);
@@ -96,7 +98,7 @@ void Engine::launch(PendingCall& pending) {
   discovery_.keep_fresh();
   pending.name_by(drawn_);
   if (directory_.get().feature_level() >= raw(kNonces)) {
-    pending.nonce = std::max<uint64_t>(drawn_ + pending.serial, 1);
+    pending.nonce = PendingCall::nonce_of(pending.serial, drawn_);
   }
   begin_request(pending);
 }
@@ -172,7 +174,7 @@ void Engine::attempt(PendingCall& pending) {
   }
   if (write_observer != nullptr && is_new_write) {
     const pb::Write& write = continuation_.write();
-    write_observer->note_attempt(pending.call.get(),
+    write_observer->note_attempt({this, pending.serial},
                                  {write.caller_id(), write.session_id().session(),
                                   write.session_id().sequence(), write.nonce()});
   }
@@ -266,17 +268,23 @@ bool Engine::may_ship(pb::Continuation& continuation, PeerId server) {
     return false;
   }
   const size_t bytes = continuation.write().value().size() + continuation.write().if_value().size();
-  if (bytes > kSmallWriteBytes) {
-    if (large_bytes_this_turn_ + transport_.backlog(server) > settings_.max_unsent_bytes) {
-      RT_REACHED("bound: a client's unsent bytes");
-      pending->overloaded = true;
-      back_off(*pending);
-      return false;
-    }
-    large_bytes_this_turn_ += bytes;
+  if (!take_room_for_write(bytes, server)) {
+    pending->overloaded = true;
+    back_off(*pending);
+    return false;
   }
   pending->write.note_sent(group,
                            {pending->attempt, pending->sent_to->link, continuation.onward() > 0});
+  return true;
+}
+
+bool Engine::take_room_for_write(size_t bytes, PeerId server) {
+  if (bytes <= kSmallWriteBytes) return true;
+  if (large_bytes_this_turn_ + transport_.backlog(server) > settings_.max_unsent_bytes) {
+    RT_REACHED("bound: a client's unsent bytes");
+    return false;
+  }
+  large_bytes_this_turn_ += bytes;
   return true;
 }
 

@@ -20,13 +20,16 @@ void Engine::give_up_labelled(GivingUp::Label label) {
 void Engine::give_up_unwanted() {
   if (!given_up_.empty()) {
     const auto labels = std::exchange(given_up_, {});
+    pending_calls_.for_each_flat([&](FlatSlot& slot, GivingUp::Label label) {
+      if (labels.contains(label)) flat_calls_.inflate(slot);
+    });
     for (const uint64_t serial : pending_calls_.serials()) {
       PendingCall& pending = *pending_calls_.find(serial);
       const auto label = labels.find(pending.label);
       if (label != labels.end() && serial < label->second) stop_waiting(pending);
     }
   }
-  if (launching_.empty()) return;
+  if (!has_calls_to_launch()) return;
   std::vector<uint64_t> unwanted;
   std::erase_if(polled_, [&](uint64_t serial) {
     const PendingCall* pending = pending_calls_.find(serial);
@@ -97,8 +100,7 @@ void Engine::finish(PendingCall& pending, Outcome outcome, std::string message) 
   if (outcome == Outcome::kUnknown) abandon_write(pending);
   // The callback may take long.
   clock_.end_batch();
-  const Instant ended_at = hearing_ != kNobody ? heard_at_ : clock_.now();
-  report_.note(pending.kind, outcome, std::max(ended_at - pending.began_at(), Duration{}));
+  report_.note(pending.kind, outcome, time_of_ending() - pending.began_at());
   leave_window(pending);
   sessions_.close(pending.write);
   std::unique_ptr<Call> call = pending_calls_.remove(pending);

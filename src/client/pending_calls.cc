@@ -17,17 +17,27 @@ constexpr Duration kReportPeriod = 100ms;
 constexpr Duration kLongestSilence = 1s;
 // More calls than a busy client ends in a turn. They take a third of a megabyte.
 constexpr size_t kMostSpares = 1024;
+// A slot is asked for this many calls before it is filled.
+constexpr uint64_t kSlotsPrefetched = 4;
+// The ring is halved once it has so many places for each call.
+constexpr size_t kSparseness = 16;
 
 }  // namespace
 
 void CallReport::note(Kind kind, Outcome outcome, Duration took) {
   if (kind == Kind::kOther) return;
-  has_news_ = true;
-  if (kind == Kind::kLookup) balance::note(*calls_.mutable_lookups(), took);
-  if (kind == Kind::kScan) balance::note(*calls_.mutable_scans(), took);
-  if (kind == Kind::kWrite) balance::note(*calls_.mutable_writes(), took);
+  note_results(kind, took, 1);
   if (outcome == Outcome::kRefused) calls_.set_refused(calls_.refused() + 1);
   if (outcome == Outcome::kUnknown) calls_.set_unknown(calls_.unknown() + 1);
+}
+
+void CallReport::note_results(Kind kind, Duration took, uint32_t count) {
+  if (count == 0) return;
+  took = std::max(took, Duration{});
+  has_news_ = true;
+  if (kind == Kind::kLookup) balance::note(*calls_.mutable_lookups(), took, count);
+  if (kind == Kind::kScan) balance::note(*calls_.mutable_scans(), took, count);
+  if (kind == Kind::kWrite) balance::note(*calls_.mutable_writes(), took, count);
 }
 
 void CallReport::send_if_due(net::Transport& transport, Instant now) {
@@ -39,13 +49,54 @@ void CallReport::send_if_due(net::Transport& transport, Instant now) {
   due_ = now + kReportPeriod;
 }
 
+uint64_t PendingCalls::take_serial() {
+  if (++size_ * 2 > slots_.size()) resize(2 * slots_.size());
+  const size_t mask = slots_.size() - 1;
+  while (is_taken_[next_serial_ & mask] != 0) next_serial_++;
+  is_taken_[next_serial_ & mask] = true;
+  return next_serial_++;
+}
+
 PendingCall& PendingCalls::add(std::unique_ptr<Call> call) {
-  if (++size_ * 2 > slots_.size()) double_slots();
-  while (slot_of(next_serial_) != nullptr) next_serial_++;
-  PendingCall& pending = *(slot_of(next_serial_) = take_spare());
+  return add_object(take_serial(), std::move(call));
+}
+
+PendingCall& PendingCalls::add_object(uint64_t serial, std::unique_ptr<Call> call) {
+  PendingCall& pending = *(slot_of(serial) = take_spare());
   pending.call = std::move(call);
-  pending.serial = next_serial_++;
+  pending.serial = serial;
+  objects_++;
   return pending;
+}
+
+FlatSlot& PendingCalls::add_flat(GivingUp::Label label) {
+  const uint64_t serial = take_serial();
+  const uint64_t unnamed = (serial & PendingCall::kSerialMask) << PendingCall::kAttemptBits;
+  prefetch_flat(unnamed + (kSlotsPrefetched << PendingCall::kAttemptBits));
+  FlatSlot& slot = flat_slot_of(unnamed);
+  slot.on_wire = unnamed;
+  slot.makes_request_id = false;
+  slot.has_label = label != GivingUp::Label{};
+  if (slot.has_label) {
+    flat_labels_.resize(slots_.size());
+    flat_labels_[index_of(slot)] = label;
+  }
+  return slot;
+}
+
+PendingCall& PendingCalls::inflate(FlatSlot& slot, std::unique_ptr<Call> call) {
+  PendingCall& pending = add_object(serial_of(slot), std::move(call));
+  pending.timeout = slot.timeout;
+  if (slot.has_label) pending.label = flat_labels_[index_of(slot)];
+  slot = {};
+  return pending;
+}
+
+void PendingCalls::for_each_flat(absl::FunctionRef<void(FlatSlot&, GivingUp::Label)> use) {
+  if (size_ == objects_) return;
+  for (FlatSlot& slot : flat_slots_) {
+    if (slot.is_open()) use(slot, slot.has_label ? flat_labels_[index_of(slot)] : GivingUp::Label{});
+  }
 }
 
 std::unique_ptr<PendingCall> PendingCalls::take_spare() {
@@ -57,15 +108,38 @@ std::unique_ptr<PendingCall> PendingCalls::take_spare() {
   return spare;
 }
 
-void PendingCalls::double_slots() {
-  for (auto& pending : std::exchange(slots_, decltype(slots_)(2 * slots_.size()))) {
-    if (pending != nullptr) slot_of(pending->serial).swap(pending);
+// A ring that is much larger than it need be is seldom in the processor's cache.
+bool PendingCalls::can_halve() const {
+  const size_t half = slots_.size() / 2;
+  if (half < kFewestSlots || size_ * kSparseness > slots_.size()) return false;
+  for (size_t at = 0; at < half; at++) {
+    if (is_taken_[at] != 0 && is_taken_[at + half] != 0) return false;
+  }
+  return true;
+}
+
+void PendingCalls::resize(size_t places) {
+  auto objects = std::exchange(slots_, decltype(slots_)(places));
+  auto flat_slots = std::exchange(flat_slots_, decltype(flat_slots_)(places));
+  const auto labels = std::exchange(flat_labels_, {});
+  if (!labels.empty()) flat_labels_.resize(places);
+  is_taken_ = decltype(is_taken_)(places);
+  for (size_t old = 0; old < objects.size(); old++) {
+    FlatSlot& slot = flat_slots[old];
+    if (objects[old] == nullptr && !slot.is_open()) continue;
+    const size_t at = (slot.is_open() ? serial_of(slot) : objects[old]->serial) & (places - 1);
+    is_taken_[at] = true;
+    slots_[at] = std::move(objects[old]);
+    if (!labels.empty()) flat_labels_[at] = labels[old];
+    flat_slots_[at] = std::move(slot);
   }
 }
 
 std::unique_ptr<Call> PendingCalls::remove(PendingCall& pending) {
   set_timer(pending, kNever);
   std::unique_ptr<Call> call = std::move(pending.call);
+  is_taken_[pending.serial & (slots_.size() - 1)] = false;
+  objects_--;
   std::unique_ptr<PendingCall> ended = std::move(slot_of(pending.serial));
   if (spares_.size() < kMostSpares) {
     std::destroy_at(ended.get());
@@ -81,12 +155,14 @@ bool PendingCalls::is_foreign(uint64_t on_wire) {
   const uint64_t serial = on_wire >> PendingCall::kAttemptBits & kMask;
   const PendingCall* pending = slot_of(serial).get();
   const bool is_yet_to_come = ((serial - next_serial_) & kMask) < kMask / 2;
+  const FlatSlot& slot = flat_slot_of(on_wire);
+  if (slot.is_open() && (serial_of(slot) & kMask) == serial) return true;
   return is_yet_to_come || (pending != nullptr && (pending->serial & kMask) == serial);
 }
 
 std::vector<uint64_t> PendingCalls::serials() const {
   std::vector<uint64_t> serials;
-  serials.reserve(size_);
+  serials.reserve(objects_);
   for (const auto& pending : slots_) {
     if (pending != nullptr) serials.push_back(pending->serial);
   }
@@ -103,7 +179,8 @@ void PendingCalls::set_timer(PendingCall& pending, Instant at) {
 PendingCall* PendingCalls::due(Instant now) {
   if (now >= horizon_) {
     horizon_ = now + lookahead_;
-    if (size_ == 0 && slots_.size() > kFewestSlots) slots_ = decltype(slots_)(kFewestSlots);
+    while (can_halve()) resize(size_ == 0 ? kFewestSlots : slots_.size() / 2);
+    if (objects_ == 0) return nullptr;
     for (const auto& pending : slots_) {
       if (pending && pending->timer < horizon_) timers_.insert({pending->timer, pending->serial});
     }
@@ -113,7 +190,7 @@ PendingCall* PendingCalls::due(Instant now) {
 }
 
 Instant PendingCalls::next_due() const {
-  if (size_ == 0) return kNever;
+  if (objects_ == 0) return kNever;
   return timers_.empty() ? horizon_ : timers_.begin()->first;
 }
 

@@ -38,12 +38,8 @@ RequestId stamped(RequestId id, WallTime created) {
 }  // namespace
 
 RequestId client::make_request_id(WallTime created, Random& random, uint64_t salt) {
-  RequestId id;
-  for (uint8_t& byte : id.bytes) {
-    byte = static_cast<uint8_t>(random.next() ^ salt);
-    salt = std::rotr(salt, 8);
-  }
-  return stamped(id, created);
+  const std::array<uint64_t, 2> halves = {random.next() ^ salt, random.next() ^ salt};
+  return stamped(std::bit_cast<RequestId>(halves), created);
 }
 
 WallTime client::created_at(const RequestId& id) { return from_unix_ms(uuid_time_ms(id.bytes)); }
@@ -116,24 +112,33 @@ bool Sessions::identify(OpenWrite& write, Destination destination, Instant now,
                         pb::Write& attempt) {
   // Once an attempt is in doubt the date is fixed, and a wrong date would leave the write in doubt
   // for good.
-  if (write.in_doubt.empty()) {
-    if (!write.home_time && !discovery_.is_sure_of_time()) return false;
-    release_if_unused(write);
-    write.uses_session = true;
-    write.session = &choose_session(destination, now);
-    write.sequence = write.session->next_sequence++;
-    write.created = choose_date(write);
-    write.numbered_at = now;
-    write.session->open.emplace_hint(write.session->open.end(), write.sequence, &write);
-  }
+  if (write.in_doubt.empty() && !number(write, destination, now)) return false;
   restate(write, *attempt.mutable_session_id());
   return true;
+}
+
+bool Sessions::number(OpenWrite& write, Destination destination, Instant now) {
+  if (!write.home_time && !discovery_.is_sure_of_time()) return false;
+  release_if_unused(write);
+  write.uses_session = true;
+  write.session = &choose_session(destination, now);
+  write.sequence = write.session->next_sequence++;
+  write.created = choose_date(write);
+  write.numbered_at = now;
+  write.session->open.emplace_hint(write.session->open.end(), write.sequence, &write);
+  return true;
+}
+
+void Sessions::adopt(OpenWrite& write, const OpenWrite& first, uint64_t sequence) {
+  write = first;
+  write.sequence = sequence;
+  write.session->open.emplace(sequence, &write);
 }
 
 void Sessions::restate(const OpenWrite& write, pb::SessionId& id) {
   id.set_session(write.session->id);
   id.set_sequence(write.sequence);
-  id.set_acknowledged(write.session->open.begin()->first);
+  id.set_acknowledged(write.session->acknowledged());
   id.set_created_ms(to_unix_ms(write.created));
 }
 

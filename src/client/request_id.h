@@ -50,6 +50,9 @@ struct Session {
   absl::btree_map<uint64_t, const OpenWrite*> open;
   // A copy of this process is using the session too, so it gets no more writes.
   bool is_shared = false;
+
+  // What an attempt acknowledges. Some write must be open.
+  uint64_t acknowledged() const { return open.begin()->first; }
 };
 
 // A write that may yet be retried. It must not move while it has an ID.
@@ -103,6 +106,10 @@ class Sessions {
   // Puts the write's ID in an attempt. Returns false if the write must wait until the cluster's
   // time is known.
   bool identify(OpenWrite& write, Destination destination, Instant now, pb::Write& attempt);
+  // The same, but it only gives the write a new ID.
+  bool number(OpenWrite& write, Destination destination, Instant now);
+  // Opens a write that has left with this later number of `first`'s session, and with its date.
+  static void adopt(OpenWrite& write, const OpenWrite& first, uint64_t sequence);
   // Puts the ID that the write has now in an attempt.
   static void restate(const OpenWrite& write, pb::SessionId& id);
   // Brings up to date what the ID of a write that has been closed acknowledges.

@@ -83,6 +83,12 @@ class Windows {
   void leave(Key key) { window_of(key).out--; }
   // Before leaving: an attempt that left at `sent_at` has been answered.
   void answered(Key key, Instant sent_at, bool marked, Instant now);
+  // For calls that come together. So many may enter at once, and `enter_new` then takes the places
+  // of some that are new. It returns their demand.
+  uint32_t room(Key key);
+  uint32_t enter_new(Key key, uint32_t count);
+  // Does `answered` and `leave` for each of several attempts.
+  void leave_answered(Key key, Instant sent_at, bool marked, Instant now, uint32_t count);
   // The next ticket that need wait no longer. Unless it is refused, it may enter at once.
   std::optional<Ticket> next(Instant now);
   bool has_room_for_queued() const;
@@ -138,6 +144,8 @@ class Windows {
   };
 
   Window& window_of(Key key);
+  static uint32_t take_places(Window& window, uint32_t count);
+  void answered(Window& window, Instant sent_at, bool marked, Instant now) const;
   void review_total(Instant now);
   bool must_refuse_first(Window& window, Instant now);
 

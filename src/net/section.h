@@ -124,6 +124,8 @@ void append_section(std::string& fields, const CallHeader& header, std::string_v
 
 // Appends one call to others. No size may be over FlatCall::kMostSize.
 void append_call(std::string& calls, const FlatCall& call);
+// The same, and quicker, for one that is spelled in `bytes` but for its number, nonce and ID.
+void append_renamed(std::string& calls, std::string_view bytes, const FlatCall& call);
 
 namespace layout {
 

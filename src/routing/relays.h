@@ -54,6 +54,8 @@ class Relays {
     shipped_++;
     return usual_;
   }
+  // For attempts that went the usual way without asking.
+  void note_shipped(uint32_t count) { shipped_ += count; }
 
   // Call this in each turn, before anything is shipped. Returns whether the first relay has just
   // stalled, so that the calls which are out there should be repeated.

@@ -18,6 +18,8 @@ class Caller {
   // Called before an attempt leaves the process. Returns false if the caller no longer wants it
   // sent.
   virtual bool may_ship(pb::Continuation& continuation, PeerId server) = 0;
+  // Called after that. Returns true if the caller has sent the attempt itself, in a section.
+  virtual bool post_flat(const pb::Continuation& /*attempt*/, PeerId /*server*/) { return false; }
   virtual void deliver(pb::Reply& reply) = 0;
   // Whether an earlier attempt of the same call has failed.
   virtual bool is_retry(uint64_t /*call*/) { return false; }

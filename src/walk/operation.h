@@ -32,7 +32,7 @@ enum class Reach {
 };
 
 // The heading under which a client reports a call (client/pending_calls.h).
-enum class Heading { kLookup, kScan, kWrite, kOther };
+enum class Heading : uint8_t { kLookup, kScan, kWrite, kOther };
 
 struct Traits {
   // If so, it is logged, needs a request ID and the role read-write, and is in doubt if unanswered.

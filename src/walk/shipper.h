@@ -58,6 +58,17 @@ class Shipper {
   // Forwards the sections of answers that are among a packet's fields.
   void pass_back_answers(std::string_view fields);
 
+  // For a client's sections of first attempts: where `ship` would send such an attempt. Empty if
+  // it would do anything else with it.
+  struct UsualWay {
+    // The home, or a relay.
+    PeerId server;
+    PeerId home;
+  };
+  std::optional<UsualWay> usual_way_to(GroupId group) const;
+  // Takes note that such a section has been posted.
+  void note_shipped(PeerId server, const net::CallHeader& header, uint32_t reads, uint32_t writes);
+
   // Begins a reply to the continuation's caller.
   pb::Reply& answer(const pb::Continuation& continuation);
   // The same for a continuation that has a `last_hop`. The reply is appended to `replies`, which

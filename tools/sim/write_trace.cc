@@ -18,12 +18,12 @@ void WriteTrace::follow(size_t index, absl::FunctionRef<void()> submit) {
   submitting_.reset();
 }
 
-void WriteTrace::note_call(const void* call) {
+void WriteTrace::note_call(Call call) {
   by_call_.erase(call);
   if (submitting_) by_call_[call] = *submitting_;
 }
 
-void WriteTrace::note_attempt(const void* call, const Name& name) {
+void WriteTrace::note_attempt(Call call, const Name& name) {
   if (const auto found = by_call_.find(call); found != by_call_.end()) {
     by_name_[OwnedName(name)] = found->second;
   }

@@ -25,8 +25,8 @@ class WriteTrace final : public WriteObserver {
   // `submit` must make the history's call with that index, and no other.
   void follow(size_t index, absl::FunctionRef<void()> submit);
 
-  void note_call(const void* call) override;
-  void note_attempt(const void* call, const Name& name) override;
+  void note_call(Call call) override;
+  void note_attempt(Call call, const Name& name) override;
   void note_effect(const Name& name, const KeyRange& keys) override;
 
  private:
@@ -36,7 +36,7 @@ class WriteTrace final : public WriteObserver {
   check::History& history_;
   // These three hold indexes into the history.
   std::optional<size_t> submitting_;
-  absl::flat_hash_map<const void*, size_t> by_call_;
+  absl::flat_hash_map<Call, size_t> by_call_;
   absl::flat_hash_map<OwnedName, size_t> by_name_;
   // Every replica applies a write, and may do so again after a restart. The first time counts.
   absl::flat_hash_set<std::tuple<size_t, std::string, std::string>> seen_;

@@ -1,0 +1,323 @@
+// How flat calls start and leave. flat_answers.cc has how they end.
+#include "client/flat_calls.h"
+
+#include <algorithm>
+
+#include "base/bound.h"
+#include "base/write_observer.h"
+#include "client/engine.h"
+#include "walk/distance.h"
+#include "walk/flat_calls.h"
+
+namespace roamtree::client {
+namespace {
+
+using net::CallHeader;
+using net::FlatCall;
+
+// Their slots then take 16 MiB. While this many calls are pending, new ones are objects.
+const Bound kMostFlatCalls{"flat calls of a client", 64 << 10, /*least=*/0};
+// More than a busy client starts in a turn. A larger buffer is not kept.
+constexpr size_t kMostUnlaunchedBytesKept = 1 << 20;
+// A section states the shortest of its calls' timeouts, and the others may be this much longer.
+constexpr int kMostPatienceRatio = 2;
+
+std::string_view bytes_of(const RequestId& id) {
+  return {reinterpret_cast<const char*>(id.bytes.data()), id.bytes.size()};
+}
+
+uint16_t stated_ms(Duration timeout) {
+  const auto whole = std::chrono::ceil<std::chrono::milliseconds>(timeout);
+  return std::min<int64_t>(whole.count(), CallHeader::kLongestMs);
+}
+
+uint16_t sum_of_demands(uint32_t one, uint32_t other) {
+  return std::min<uint32_t>(one + other, UINT16_MAX);
+}
+
+bool are_alike(Duration least_patience, Duration most_patience) {
+  return most_patience <= least_patience * kMostPatienceRatio;
+}
+
+// Makes `header` stand for the calls of `other` too, if one header can.
+bool merge(CallHeader& header, const CallHeader& other) {
+  const auto [least_ms, most_ms] = std::minmax({header.timeout_ms, other.timeout_ms});
+  if (header.group != other.group || header.peer != other.peer || header.era != other.era ||
+      header.policy != other.policy || header.has_session != other.has_session ||
+      header.session != other.session || !are_alike(least_ms * 1ms, most_ms * 1ms)) {
+    return false;
+  }
+  header.epoch = std::min(header.epoch, other.epoch);
+  header.timeout_ms = least_ms;
+  header.age_ms = std::min(header.age_ms, other.age_ms);
+  header.demand = sum_of_demands(header.demand, other.demand);
+  header.acknowledged = std::min(header.acknowledged, other.acknowledged);
+  return true;
+}
+
+}  // namespace
+
+// The ship policy sends its calls to the top branch, and the fetch policy descends node by node.
+bool FlatCalls::are_possible() const {
+  const Policy policy = engine_.settings_.options.policy;
+  return engine_.directory_.get().feature_level() >= raw(kFlatCalls) && !engine_.is_closing_ &&
+         policy != Policy::kShip && policy != Policy::kFetch;
+}
+
+bool FlatCalls::start_lookup(std::string_view key, Timeout timeout, Client::Callback& done) {
+  return is_key(key) && start({.key = key}, timeout, done) != nullptr;
+}
+
+bool FlatCalls::start_scan(const ScanOptions& options, Client::Callback& done) {
+  if (!are_scan_bounds(options.from, options.to) || !is_below(options.from, options.to) ||
+      options.limit > FlatCall::kMostSize) {
+    return false;
+  }
+  const FlatCall call{
+      .kind = options.reverse ? FlatCall::Kind::kReverseScan : FlatCall::Kind::kScan,
+      .limit = static_cast<uint16_t>(options.limit),
+      .key = options.reverse ? options.to : options.from,
+      .value = options.reverse ? options.from : options.to};
+  return start(call, options.timeout, done) != nullptr;
+}
+
+bool FlatCalls::start_write(pb::Write::Kind kind, std::string_view key, std::string_view value,
+                            const WriteOptions& options, Client::Callback& done) {
+  if (!engine_.settings_.may_write || options.should_give_up ||
+      value.size() >= routing::kTooLargeToRelay ||
+      !write_error(kind, key, value, options).empty()) {
+    return false;
+  }
+  static constexpr RequestId kYetToBeMade;
+  const bool makes_id = options.make_request_id && !options.request_id;
+  FlatCall call{.kind = FlatCall::kind_of(kind),
+                .if_present = options.if_present,
+                .return_previous = options.return_previous,
+                .key = key,
+                .value = value,
+                .if_value = options.if_value,
+                .ttl_ms = options.ttl ? static_cast<uint64_t>(options.ttl->count()) : 0};
+  if (makes_id) call.caller_id = bytes_of(kYetToBeMade);
+  if (options.request_id) call.caller_id = bytes_of(*options.request_id);
+  FlatSlot* slot = start(call, options.timeout, done);
+  if (slot != nullptr) slot->makes_request_id = makes_id;
+  return slot != nullptr;
+}
+
+FlatSlot* FlatCalls::start(FlatCall call, Timeout timeout, Client::Callback& done) {
+  PendingCalls& pending_calls = engine_.pending_calls_;
+  if (!are_possible() || kMostFlatCalls.is_reached_by(pending_calls.size())) return nullptr;
+  FlatSlot& slot = pending_calls.add_flat(std::exchange(engine_.next_label_, {}));
+  if (write_observer != nullptr) write_observer->note_call({&engine_, pending_calls.serial_of(slot)});
+  slot.done = std::move(done);
+  slot.timeout = engine_.timeout_of(timeout);
+  slot.heading = call.is_write()  ? walk::Heading::kWrite
+                 : call.is_scan() ? walk::Heading::kScan
+                                  : walk::Heading::kLookup;
+  slot.offset = unlaunched_.size();
+  call.call = slot.on_wire;
+  net::append_call(unlaunched_, call);
+  return &slot;
+}
+
+void FlatCalls::launch() {
+  if (unlaunched_.empty()) return;
+  const flow::Timing timing(engine_.transport_.meter(), flow::Work::kForward, 0);
+  engine_.clock_.begin_batch();
+  const Instant now = engine_.clock_.now();
+  const bool is_possible = are_possible();
+  engine_.discovery_.keep_fresh();
+  FlatCall call;
+  for (net::CallReader reader(unlaunched_); reader.next(call);) {
+    FlatSlot* slot = engine_.pending_calls_.find_unlaunched(call.call);
+    if (slot != nullptr && !(is_possible && launch(*slot, call, reader.last(), now))) inflate(*slot);
+  }
+  for (const GroupId group : groups_) {
+    if (Section* section = filling_[group]) post(*section);
+    filling_.erase(group);
+  }
+  groups_.clear();
+  unlaunched_.clear();
+  if (unlaunched_.capacity() > kMostUnlaunchedBytesKept) unlaunched_.shrink_to_fit();
+  engine_.clock_.end_batch();
+}
+
+// Returns false if the call must wait, or cannot go the usual way.
+bool FlatCalls::launch(FlatSlot& slot, FlatCall& call, std::string_view bytes, Instant now) {
+  if (slot.timeout <= 0ns || engine_.abandoned_writes_.may_hold_up(call)) return false;
+  const std::optional<routing::Owner> owner = engine_.walker_.routes().find(call.position());
+  if (!owner) return false;
+  const Policy policy = engine_.settings_.options.policy;
+  if (!call.is_write() && !engine_.walker_.chooses_to_ship(policy, call, owner->group)) {
+    return false;
+  }
+  Section* section = section_for(*owner, slot.timeout, now);
+  RequestId made_id;
+  if (section == nullptr || !has_room(*section, call)) return false;
+  if (call.is_write() && !identify(*section, slot, call, made_id)) return false;
+
+  OutgoingCalls& calls = section->calls;
+  call.call = slot.on_wire = PendingCall::first_on_wire(slot.on_wire, section->drawn);
+  slot.section = section;
+  slot.offset = calls.bytes.size();
+  net::append_renamed(calls.bytes, bytes, call);
+  calls.count_of(call.is_write())++;
+  section->open++;
+  return true;
+}
+
+Section* FlatCalls::section_for(routing::Owner owner, Duration timeout, Instant now) {
+  const auto [entry, is_new] = filling_.try_emplace(owner.group);
+  Section*& section = entry->second;
+  if (is_new) {
+    groups_.push_back(owner.group);
+    section = open_section(owner.group, now);
+  }
+  while (section != nullptr) {
+    const Duration patience = std::min(timeout, section->attempt_timeout);
+    const Duration least = std::min(section->least_patience, patience);
+    const Duration most = std::max(section->most_patience, patience);
+    if (are_alike(least, most) && section->calls.bytes.size() < OutgoingCalls::kFullBytes) {
+      section->least_patience = least;
+      section->most_patience = most;
+      section->calls.header.epoch = std::min(section->calls.header.epoch, owner.epoch);
+      break;
+    }
+    post(*section);
+    section = open_section(owner.group, now);
+  }
+  return section;
+}
+
+Section* FlatCalls::open_section(GroupId group, Instant now) {
+  const std::optional<walk::Shipper::UsualWay> way = engine_.walker_.shipper().usual_way_to(group);
+  if (!way) return nullptr;
+  net::Transport& transport = engine_.transport_;
+  const bool is_relayed = way->server != way->home;
+  Section& section = sections_.add();
+  // The launch holds it open until it is posted.
+  section.open = 1;
+  section.to = {.group = group,
+                .server = way->server,
+                .link = transport.connect(way->server),
+                .at = now,
+                .is_relay = is_relayed,
+                .home = way->home};
+  section.attempt_timeout =
+      engine_.settings_.attempt_timeout + walk::time_between_servers(transport, way->server);
+  section.drawn = engine_.drawn_;
+  section.calls.server = way->server;
+  section.calls.header = {.peer = is_relayed ? way->home : kNobody,
+                          .epoch = UINT64_MAX,
+                          .group = group,
+                          .way = is_relayed ? CallHeader::Way::kToRelay : CallHeader::Way::kDirect,
+                          .policy = static_cast<uint8_t>(engine_.settings_.options.policy)};
+  section.least_patience = Duration::max();
+  section.most_patience = {};
+  section.room = {};
+  return &section;
+}
+
+bool FlatCalls::has_room(Section& section, const FlatCall& call) {
+  const bool is_write = call.is_write();
+  std::optional<uint32_t>& room = section.room[is_write ? 1 : 0];
+  if (!room) {
+    const bool may_enter = !is_write || (engine_.fence_ == 0 &&
+                                         !engine_.abandoned_writes_.are_too_many_at(section.to.group));
+    room = may_enter ? engine_.windows_.room({section.to.group, is_write}) : 0;
+  }
+  if (section.calls.count_of(is_write) == *room) return false;
+  return !is_write || engine_.take_room_for_write(call.value.size() + call.if_value.value_or("").size(),
+                                                  section.to.server);
+}
+
+// Gives a write its nonce and its request ID. False if the cluster's time is in question.
+bool FlatCalls::identify(Section& section, const FlatSlot& slot, FlatCall& call,
+                         RequestId& made_id) {
+  Discovery& discovery = engine_.discovery_;
+  CallHeader& header = section.calls.header;
+  if (slot.makes_request_id) {
+    if (!discovery.is_sure_of_time()) return false;
+    made_id = make_request_id(discovery.cluster_time(), engine_.random_, section.drawn);
+    call.caller_id = bytes_of(made_id);
+  } else if (call.caller_id.empty()) {
+    OpenWrite& first = section.first_number;
+    if (!first.uses_session) {
+      const auto destination = [&] { return std::optional(section.to.group); };
+      if (discovery.is_time_disputed() ||
+          !engine_.sessions_.number(first, destination, section.to.at)) {
+        return false;
+      }
+      first.sent_to = section.to.group;
+      header.has_session = 1;
+      header.session = first.session->id;
+      header.acknowledged = first.session->acknowledged();
+    }
+    call.sequence = first.session->next_sequence++;
+    call.created_ms = to_unix_ms(first.created);
+  }
+  const uint64_t serial = engine_.pending_calls_.serial_of(slot);
+  call.nonce = PendingCall::nonce_of(serial, section.drawn);
+  if (write_observer != nullptr) {
+    const uint64_t session = call.caller_id.empty() ? header.session : 0;
+    write_observer->note_attempt({&engine_, serial},
+                                 {call.caller_id, session, call.sequence, call.nonce});
+  }
+  return true;
+}
+
+void FlatCalls::post(Section& section) {
+  OutgoingCalls& calls = section.calls;
+  if (!calls.bytes.empty()) {
+    for (const bool is_write : {false, true}) {
+      const uint32_t count = calls.count_of(is_write);
+      if (count == 0) continue;
+      const uint32_t demand = engine_.windows_.enter_new({section.to.group, is_write}, count);
+      calls.header.demand = sum_of_demands(calls.header.demand, demand);
+    }
+    calls.header.timeout_ms = stated_ms(section.least_patience);
+    sections_.set_timer(section, section.to.at + section.least_patience);
+    engine_.walker_.shipper().note_shipped(calls.server, calls.header, calls.reads, calls.writes);
+    post(calls);
+  }
+  sections_.note_ended(section, 1);
+}
+
+void FlatCalls::post(OutgoingCalls& calls) {
+  const uint32_t count = std::exchange(calls.reads, 0) + std::exchange(calls.writes, 0);
+  engine_.transport_.post_section(calls.server, flow::Urgency::kBatched, calls.header, calls.bytes,
+                                  count);
+}
+
+bool FlatCalls::post(const pb::Continuation& attempt, PeerId server) {
+  CallHeader header;
+  FlatCall call;
+  if (engine_.directory_.get().feature_level() < raw(kFlatCalls) ||
+      !walk::flatten(attempt, header, call)) {
+    return false;
+  }
+  // A flat answer is taken for all that is left of the scan.
+  const PendingCall* pending = engine_.pending_calls_.find_on_wire(call.call);
+  if (pending == nullptr || pending->is_passed_on || pending->is_long_scan ||
+      (call.is_scan() && !engine_.abandoned_writes_.empty())) {
+    return false;
+  }
+  if (attempts_.bytes.empty() || attempts_.bytes.size() >= OutgoingCalls::kFullBytes ||
+      attempts_.server != server || !merge(attempts_.header, header)) {
+    flush();
+    attempts_.server = server;
+    attempts_.header = header;
+  }
+  RT_REACHED("client: an object's attempt left in a section");
+  net::append_call(attempts_.bytes, call);
+  attempts_.count_of(call.is_write())++;
+  return true;
+}
+
+void FlatCalls::flush() {
+  if (attempts_.bytes.empty()) return;
+  post(attempts_);
+  attempts_.bytes.clear();
+}
+
+}  // namespace roamtree::client

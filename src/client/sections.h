@@ -1,0 +1,78 @@
+// A client's record of each section of calls (net/section.h) that it has yet to hear the end of.
+//
+// The record holds all that the section's calls share: where and when they went, their timer, their
+// session and their bytes. A call itself is then only a slot (pending_calls.h).
+#pragma once
+
+#include <array>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/pending_calls.h"
+#include "net/section.h"
+
+namespace roamtree::client {
+
+// Calls that are being gathered for one server.
+struct OutgoingCalls {
+  // A longer section would hold up others at a relay.
+  static constexpr size_t kFullBytes = 32 << 10;
+
+  PeerId server = kNobody;
+  net::CallHeader header;
+  std::string bytes;
+  uint32_t reads = 0;
+  uint32_t writes = 0;
+
+  uint32_t& count_of(bool is_write) { return is_write ? writes : reads; }
+};
+
+struct Section {
+  // Its calls that are still flat.
+  uint32_t open = 0;
+  // Its `is_write` means nothing, since reads and writes share a section.
+  PendingCall::Destination to;
+  // When its calls become objects, which have timers of their own.
+  Instant due = kNever;
+  // As in a PendingCall.
+  Duration attempt_timeout{};
+  // What its calls are named by.
+  uint64_t drawn = 0;
+  OutgoingCalls calls;
+  // Holds a number of the session that is below those of all its writes, so that none of them is
+  // acknowledged. Its date is theirs.
+  OpenWrite first_number;
+
+  // The rest is of use only until it is posted: how long its least and its most patient call wait
+  // for this attempt, and the places in the windows for reads and for writes.
+  Duration least_patience{};
+  Duration most_patience{};
+  std::array<std::optional<uint32_t>, 2> room;
+};
+
+class Sections {
+ public:
+  explicit Sections(Sessions& sessions) : sessions_(sessions) {}
+
+  // The section stays where it is until all that it counts as open have ended.
+  Section& add();
+  void set_timer(Section& section, Instant due);
+  void note_ended(Section& section, uint32_t count);
+
+  // Those with calls that are open, in an order that the simulator can repeat.
+  std::vector<Section*> all_open() const;
+  // Stops the timers that have run out, and returns their sections.
+  std::vector<Section*> take_due(Instant now);
+  // It may be too early. Nearly every section ends long before it is due, so they are not sorted.
+  Instant next_due() const { return next_due_; }
+
+ private:
+  Sessions& sessions_;
+  std::vector<std::unique_ptr<Section>> all_;
+  // The one that ended last is used first, while it is in the processor's cache.
+  std::vector<Section*> spare_;
+  Instant next_due_ = kNever;
+};
+
+}  // namespace roamtree::client
