@@ -4,7 +4,7 @@
 #include <cstdlib>
 
 #include "client/engine.h"
-#include "routing/testing.h"
+#include "client/testing.h"
 #include "tree/rows.h"
 
 namespace {
@@ -32,10 +32,10 @@ namespace roamtree::client {
 namespace {
 
 // What the test's network allocates is not the client's.
-struct UncountedNetwork : routing::ScriptedNetwork {
+struct UncountedNetwork : InflatingNetwork {
   void send(LinkId link, std::string_view bytes) override {
     const bool was_counting = std::exchange(is_counting, false);
-    ScriptedNetwork::send(link, bytes);
+    InflatingNetwork::send(link, bytes);
     is_counting = was_counting;
   }
 };
@@ -55,8 +55,8 @@ class Allocations : public ::testing::Test {
   }
 
   // The mean for a call, rounded, once the engine's buffers have grown. `start` is given a key and
-  // a callback, and every attempt is answered with `reply`.
-  size_t for_each_call(const auto& start, pb::Reply reply) {
+  // a callback, and every attempt is answered with `answer`.
+  size_t for_each_call(const auto& start, net::FlatAnswer answer) {
     constexpr size_t kCalls = 16;
     for (int round = 0; round < 8; round++) {
       std::vector<std::string> keys(kCalls, key);
@@ -70,11 +70,13 @@ class Allocations : public ::testing::Test {
       engine.turn();
       is_counting = false;
       pb::Packet packet;
+      std::string bytes = from_server(packet);
+      net::AnswerWriter answers(bytes, {});
       for (const auto& attempt : network.take()) {
-        reply.set_call(attempt.continuation.call());
-        *packet.add_replies() = reply;
+        answer.call = attempt.continuation.call();
+        answers.add(answer);
       }
-      const std::string bytes = from_server(packet);
+      answers.end();
       is_counting = true;
       engine.receive(LinkId{1}, bytes);
       is_counting = false;
@@ -99,31 +101,28 @@ class Allocations : public ::testing::Test {
   }
 };
 
-TEST_F(Allocations, ALookupAllocatesItselfAndItsValue) {
-  pb::Reply reply;
-  reply.set_value(value);
+TEST_F(Allocations, ALookupAllocatesOnlyItsValue) {
   const auto get = [&](std::string own_key, auto done) {
     engine.get(std::move(own_key), {}, done);
   };
-  EXPECT_LE(for_each_call(get, reply), 2);
+  EXPECT_LE(for_each_call(get, {.value = value}), 1);
 }
 
 TEST_F(Allocations, AScanAllocatesNothingForARow) {
-  pb::Reply reply;
-  reply.mutable_chunk()->set_low(key);
-  tree::RowWriter rows(*reply.mutable_chunk()->mutable_rows());
+  std::string packed;
+  tree::RowWriter rows(packed);
   for (char seat = 0; seat < 20; seat++) rows.add({key + seat, value});
   const auto scan = [&](std::string from, auto done) {
     engine.scan({.from = std::move(from), .limit = 20}, done);
   };
-  EXPECT_LE(for_each_call(scan, reply), 5);
+  EXPECT_LE(for_each_call(scan, {.value = packed}), 2);
 }
 
-TEST_F(Allocations, AWriteAllocatesLittle) {
+TEST_F(Allocations, AWriteAllocatesNothing) {
   const auto erase = [&](std::string own_key, auto done) {
     engine.erase(std::move(own_key), {}, done);
   };
-  EXPECT_LE(for_each_call(erase, {}), 5);
+  EXPECT_EQ(for_each_call(erase, {}), 0);
 }
 
 }  // namespace

@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "client/engine.h"
-#include "routing/testing.h"
+#include "client/testing.h"
 
 namespace roamtree::client {
 namespace {
@@ -10,7 +10,7 @@ namespace {
 TEST(Doubt, ARefusalForOverloadDoesNotExplainALaterSilence) {
   routing::ManualClock clock;
   Random random(1);
-  routing::ScriptedNetwork network;
+  InflatingNetwork network;
   Engine engine({.options = {.cluster = {"a:1"}, .policy = Policy::kRoute}}, network, clock,
                 random);
   const auto receive = [&](pb::Packet& packet) {

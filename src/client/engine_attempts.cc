@@ -55,13 +55,14 @@ void Engine::start(std::unique_ptr<Call> call, Timeout timeout) {
 }
 
 void Engine::launch_waiting() {
-  // Its callbacks may start calls, which are then named with the rest.
-  give_up_unwanted();
-  if (!has_calls_to_launch()) return;
-  draw_names();
-  flat_calls_.launch();
+  const bool is_launching = has_calls_to_launch();
+  if (is_launching) draw_names();
   launching_.clear();
   launching_.swap(starting_);
+  // Callbacks may start calls from here on, and those wait for the next round.
+  const size_t flat_bytes = flat_calls_.unlaunched_bytes();
+  give_up_unwanted(is_launching);
+  flat_calls_.launch(flat_bytes);
   for (size_t index = 0; index < launching_.size(); index++) {
     if (index % kLaunchesPerReading == 0) clock_.begin_batch();
     PendingCall* pending = pending_calls_.find(launching_[index]);

@@ -17,7 +17,7 @@ void Engine::give_up_labelled(GivingUp::Label label) {
 }
 
 // This comes before each batch of calls is launched, so those find the writes abandoned.
-void Engine::give_up_unwanted() {
+void Engine::give_up_unwanted(bool is_launching) {
   if (!given_up_.empty()) {
     const auto labels = std::exchange(given_up_, {});
     pending_calls_.for_each_flat([&](FlatSlot& slot, GivingUp::Label label) {
@@ -29,7 +29,7 @@ void Engine::give_up_unwanted() {
       if (label != labels.end() && serial < label->second) stop_waiting(pending);
     }
   }
-  if (!has_calls_to_launch()) return;
+  if (!is_launching) return;
   std::vector<uint64_t> unwanted;
   std::erase_if(polled_, [&](uint64_t serial) {
     const PendingCall* pending = pending_calls_.find(serial);

@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "routing/testing.h"
+#include "client/testing.h"
 #include "tree/rows.h"
 
 namespace roamtree::client {
@@ -116,7 +116,7 @@ class EngineTest : public ::testing::Test {
   std::optional<Result> result;
   routing::ManualClock clock;
   Random random{1};
-  routing::ScriptedNetwork network;
+  InflatingNetwork network;
   Engine engine{{.options = {.cluster = {"a:1"}, .timeout = kTimeout, .policy = Policy::kShip},
                  .max_unsent_bytes = 3 * kMaxValueBytes},
                 network,

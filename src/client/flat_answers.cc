@@ -56,7 +56,6 @@ PendingCall& FlatCalls::inflate(FlatSlot& slot) {
   pending.deadline = pending.started_at + pending.timeout;
   if (section == nullptr) {
     RT_REACHED("client: a flat call became an object before it left");
-    engine_.starting_.push_back(pending.serial);
     return pending;
   }
   RT_REACHED("client: a flat call became an object after it had left");
@@ -106,12 +105,13 @@ bool FlatCalls::take_answers(std::string_view fields) {
   net::FlatAnswer answer;
   bool are_whole = true;
   bool has_any = false;
-  const bool has_headers = net::for_each_answer_section(fields, [&](const net::AnswerSection& section) {
-    net::AnswerReader reader(section.answers);
-    while (reader.next(answer)) engine_.pending_calls_.prefetch_flat(answer.call);
-    are_whole &= reader.rest().empty();
-    has_any = true;
-  });
+  const bool has_headers =
+      net::for_each_answer_section(fields, [&](const net::AnswerSection& section) {
+        net::AnswerReader reader(section.answers);
+        while (reader.next(answer)) engine_.pending_calls_.prefetch_flat(answer.call);
+        are_whole &= reader.rest().empty();
+        has_any = true;
+      });
   are_whole &= has_headers;
   if (!has_any) return are_whole;
   // Once for all the callbacks. What runs between them takes no lock.
@@ -177,7 +177,8 @@ void FlatCalls::settle(Run& run) {
     if (count == 0) continue;
     to.is_write = is_write;
     const bool is_marked = engine_.note_answer(to, to.at, pb::Reply::DONE) || is_congested;
-    engine_.windows_.leave_answered({to.group, is_write}, to.at, is_marked, engine_.heard_at_, count);
+    engine_.windows_.leave_answered({to.group, is_write}, to.at, is_marked, engine_.heard_at_,
+                                    count);
   }
   sections_.note_ended(*section, reads + writes);
 }

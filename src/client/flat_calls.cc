@@ -108,7 +108,8 @@ FlatSlot* FlatCalls::start(FlatCall call, Timeout timeout, Client::Callback& don
   PendingCalls& pending_calls = engine_.pending_calls_;
   if (!are_possible() || kMostFlatCalls.is_reached_by(pending_calls.size())) return nullptr;
   FlatSlot& slot = pending_calls.add_flat(std::exchange(engine_.next_label_, {}));
-  if (write_observer != nullptr) write_observer->note_call({&engine_, pending_calls.serial_of(slot)});
+  if (write_observer != nullptr)
+    write_observer->note_call({&engine_, pending_calls.serial_of(slot.on_wire)});
   slot.done = std::move(done);
   slot.timeout = engine_.timeout_of(timeout);
   slot.heading = call.is_write()  ? walk::Heading::kWrite
@@ -120,26 +121,36 @@ FlatSlot* FlatCalls::start(FlatCall call, Timeout timeout, Client::Callback& don
   return &slot;
 }
 
-void FlatCalls::launch() {
-  if (unlaunched_.empty()) return;
-  const flow::Timing timing(engine_.transport_.meter(), flow::Work::kForward, 0);
+void FlatCalls::launch(size_t bytes) {
+  if (bytes == 0) return;
+  PendingCalls& pending_calls = engine_.pending_calls_;
+  flow::Timing timing(engine_.transport_.meter(), flow::Work::kForward, 0);
   engine_.clock_.begin_batch();
   const Instant now = engine_.clock_.now();
   const bool is_possible = are_possible();
+  may_fetch_ = engine_.settings_.walker.copies_leaves &&
+               engine_.walker_.mirror_reader().may_fetch_any(engine_.settings_.options.policy);
   engine_.discovery_.keep_fresh();
   FlatCall call;
-  for (net::CallReader reader(unlaunched_); reader.next(call);) {
-    FlatSlot* slot = engine_.pending_calls_.find_unlaunched(call.call);
-    if (slot != nullptr && !(is_possible && launch(*slot, call, reader.last(), now))) inflate(*slot);
+  for (net::CallReader reader(std::string_view(unlaunched_).substr(0, bytes)); reader.next(call);) {
+    timing.add_count(1);
+    FlatSlot* slot = pending_calls.find_unlaunched(call.call);
+    if (slot != nullptr && is_possible && launch(*slot, call, reader.last(), now)) continue;
+    if (slot != nullptr) inflate(*slot);
+    engine_.launching_.push_back(pending_calls.serial_of(call.call));
   }
   for (const GroupId group : groups_) {
     if (Section* section = filling_[group]) post(*section);
     filling_.erase(group);
   }
   groups_.clear();
-  unlaunched_.clear();
-  if (unlaunched_.capacity() > kMostUnlaunchedBytesKept) unlaunched_.shrink_to_fit();
   engine_.clock_.end_batch();
+
+  unlaunched_.erase(0, bytes);
+  for (net::CallReader reader(unlaunched_); reader.next(call);) {
+    if (FlatSlot* slot = pending_calls.find_unlaunched(call.call)) slot->offset -= bytes;
+  }
+  if (unlaunched_.capacity() > kMostUnlaunchedBytesKept) unlaunched_.shrink_to_fit();
 }
 
 // Returns false if the call must wait, or cannot go the usual way.
@@ -148,7 +159,8 @@ bool FlatCalls::launch(FlatSlot& slot, FlatCall& call, std::string_view bytes, I
   const std::optional<routing::Owner> owner = engine_.walker_.routes().find(call.position());
   if (!owner) return false;
   const Policy policy = engine_.settings_.options.policy;
-  if (!call.is_write() && !engine_.walker_.chooses_to_ship(policy, call, owner->group)) {
+  if (may_fetch_ && !call.is_write() &&
+      !engine_.walker_.mirror_reader().chooses_to_ship(policy, call.position())) {
     return false;
   }
   Section* section = section_for(*owner, slot.timeout, now);
@@ -222,13 +234,14 @@ bool FlatCalls::has_room(Section& section, const FlatCall& call) {
   const bool is_write = call.is_write();
   std::optional<uint32_t>& room = section.room[is_write ? 1 : 0];
   if (!room) {
-    const bool may_enter = !is_write || (engine_.fence_ == 0 &&
-                                         !engine_.abandoned_writes_.are_too_many_at(section.to.group));
+    const bool may_enter =
+        !is_write ||
+        (engine_.fence_ == 0 && !engine_.abandoned_writes_.are_too_many_at(section.to.group));
     room = may_enter ? engine_.windows_.room({section.to.group, is_write}) : 0;
   }
   if (section.calls.count_of(is_write) == *room) return false;
-  return !is_write || engine_.take_room_for_write(call.value.size() + call.if_value.value_or("").size(),
-                                                  section.to.server);
+  return !is_write || engine_.take_room_for_write(
+                          call.value.size() + call.if_value.value_or("").size(), section.to.server);
 }
 
 // Gives a write its nonce and its request ID. False if the cluster's time is in question.
@@ -256,7 +269,7 @@ bool FlatCalls::identify(Section& section, const FlatSlot& slot, FlatCall& call,
     call.sequence = first.session->next_sequence++;
     call.created_ms = to_unix_ms(first.created);
   }
-  const uint64_t serial = engine_.pending_calls_.serial_of(slot);
+  const uint64_t serial = engine_.pending_calls_.serial_of(slot.on_wire);
   call.nonce = PendingCall::nonce_of(serial, section.drawn);
   if (write_observer != nullptr) {
     const uint64_t session = call.caller_id.empty() ? header.session : 0;

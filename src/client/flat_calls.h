@@ -28,6 +28,7 @@
 
 #include "client/sections.h"
 #include "net/answer_section.h"
+#include "routing/routes.h"
 
 namespace roamtree::client {
 
@@ -43,10 +44,10 @@ class FlatCalls {
   bool start_write(pb::Write::Kind kind, std::string_view key, std::string_view value,
                    const WriteOptions& options, Client::Callback& done);
 
-  bool has_unlaunched() const { return !unlaunched_.empty(); }
-  // Names must have been drawn since the calls began. Those that it inflates are left in the
-  // engine's list of calls to launch. It runs no callback.
-  void launch();
+  size_t unlaunched_bytes() const { return unlaunched_.size(); }
+  // Launches the calls that had started when that was `bytes`. Names must have been drawn since.
+  // Those that it inflates join the engine's `launching_`. It runs no callback.
+  void launch(size_t bytes);
   // Takes an attempt of a PendingCall that is being shipped, unless it has no flat spelling.
   bool post(const pb::Continuation& attempt, PeerId server);
   // Call this after the turn's last `post`.
@@ -55,6 +56,7 @@ class FlatCalls {
   // Takes the sections of answers among a packet's fields. False if one is malformed.
   bool take_answers(std::string_view fields);
 
+  // One that has yet to be launched is still launched in its turn.
   PendingCall& inflate(FlatSlot& slot);
   void inflate_if(absl::FunctionRef<bool(const PendingCall::Destination&)> is_concerned);
   void inflate_due(Instant now);
@@ -93,6 +95,8 @@ class FlatCalls {
   std::string unlaunched_;
   // During a launch, each group's latest section. Null if the group's calls must be objects.
   absl::flat_hash_map<GroupId, Section*> filling_;
+  // Whether this launch puts its reads to the policy.
+  bool may_fetch_ = false;
   // The groups in `filling_`, in the order in which they came.
   std::vector<GroupId> groups_;
   // The latest attempts of objects, which share a section while their headers agree.

@@ -85,7 +85,7 @@ FlatSlot& PendingCalls::add_flat(GivingUp::Label label) {
 }
 
 PendingCall& PendingCalls::inflate(FlatSlot& slot, std::unique_ptr<Call> call) {
-  PendingCall& pending = add_object(serial_of(slot), std::move(call));
+  PendingCall& pending = add_object(serial_of(slot.on_wire), std::move(call));
   pending.timeout = slot.timeout;
   if (slot.has_label) pending.label = flat_labels_[index_of(slot)];
   slot = {};
@@ -95,7 +95,8 @@ PendingCall& PendingCalls::inflate(FlatSlot& slot, std::unique_ptr<Call> call) {
 void PendingCalls::for_each_flat(absl::FunctionRef<void(FlatSlot&, GivingUp::Label)> use) {
   if (size_ == objects_) return;
   for (FlatSlot& slot : flat_slots_) {
-    if (slot.is_open()) use(slot, slot.has_label ? flat_labels_[index_of(slot)] : GivingUp::Label{});
+    if (slot.is_open())
+      use(slot, slot.has_label ? flat_labels_[index_of(slot)] : GivingUp::Label{});
   }
 }
 
@@ -127,7 +128,8 @@ void PendingCalls::resize(size_t places) {
   for (size_t old = 0; old < objects.size(); old++) {
     FlatSlot& slot = flat_slots[old];
     if (objects[old] == nullptr && !slot.is_open()) continue;
-    const size_t at = (slot.is_open() ? serial_of(slot) : objects[old]->serial) & (places - 1);
+    const size_t at =
+        (slot.is_open() ? serial_of(slot.on_wire) : objects[old]->serial) & (places - 1);
     is_taken_[at] = true;
     slots_[at] = std::move(objects[old]);
     if (!labels.empty()) flat_labels_[at] = labels[old];
@@ -156,7 +158,7 @@ bool PendingCalls::is_foreign(uint64_t on_wire) {
   const PendingCall* pending = slot_of(serial).get();
   const bool is_yet_to_come = ((serial - next_serial_) & kMask) < kMask / 2;
   const FlatSlot& slot = flat_slot_of(on_wire);
-  if (slot.is_open() && (serial_of(slot) & kMask) == serial) return true;
+  if (slot.is_open() && (serial_of(slot.on_wire) & kMask) == serial) return true;
   return is_yet_to_come || (pending != nullptr && (pending->serial & kMask) == serial);
 }
 

@@ -79,7 +79,8 @@ void append_renamed(std::string& calls, std::string_view bytes, const FlatCall& 
   char* const end = calls.data() + calls.size();
   put_view(end - bytes.size(), bytes_of(call.call));
   if (!call.is_write()) return;
-  char* const id = put_view(end - FlatCall::kCallerIdBytes - sizeof call.nonce, bytes_of(call.nonce));
+  char* const id =
+      put_view(end - FlatCall::kCallerIdBytes - sizeof call.nonce, bytes_of(call.nonce));
   if (call.caller_id.empty()) {
     put_view(put_view(id, bytes_of(call.sequence)), bytes_of(call.created_ms));
   } else {
