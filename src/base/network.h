@@ -46,6 +46,10 @@ class Network {
   // Never blocks. Does nothing on a closed link, and closes a link whose backlog passes a fixed
   // bound.
   virtual void send(LinkId link, std::string_view packet) = 0;
+  // The same for a packet that lies in two places.
+  virtual void send_joined(LinkId link, std::string_view start, std::string_view rest) {
+    send(link, std::string(start).append(rest));
+  }
   // Bytes accepted by send that have not left this process yet.
   virtual size_t backlog(LinkId link) const = 0;
   // How long ago the link last moved a part of something long, in either direction. That is the

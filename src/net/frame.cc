@@ -16,6 +16,7 @@ namespace {
 static_assert(std::endian::native == std::endian::little);
 
 constexpr std::string_view kMagic = "roamtree";
+constexpr size_t kGatheringGrowth = 4;
 
 void append_number(std::string& stream, uint32_t number) {
   stream.append(reinterpret_cast<const char*>(&number), sizeof(number));
@@ -39,10 +40,15 @@ std::string encode(const Greeting& greeting) {
   return stream;
 }
 
-void append_frame(std::string& stream, std::string_view packet) {
-  append_number(stream, static_cast<uint32_t>(packet.size()));
-  append_number(stream, checksum_of(packet));
-  stream.append(packet);
+void append_frame(std::string& stream, std::string_view start, std::string_view rest) {
+  const size_t bytes = start.size() + rest.size();
+  const size_t packet_at = stream.size() + kFrameHeaderBytes;
+  stream.reserve(packet_at + bytes);
+  append_number(stream, static_cast<uint32_t>(bytes));
+  append_number(stream, 0);
+  stream.append(start).append(rest);
+  const uint32_t checksum = checksum_of(std::string_view(stream).substr(packet_at));
+  std::memcpy(stream.data() + packet_at - sizeof checksum, &checksum, sizeof checksum);
 }
 
 void FrameReader::keep_rest() {
@@ -66,7 +72,7 @@ std::optional<std::string_view> FrameReader::read_packet() {
   const std::optional<std::string_view> packet = take(*packet_bytes_);
   if (!packet) return std::nullopt;
   packet_bytes_.reset();
-  if (checksum_of(*packet) == checksum_) return packet;
+  if (trusts_checksums_ || checksum_of(*packet) == checksum_) return packet;
   fault_ = "a frame with a wrong checksum; check that program and the network on the way";
   return std::nullopt;
 }
@@ -78,6 +84,10 @@ std::optional<std::string_view> FrameReader::take(size_t bytes) {
   if (!taken_.empty()) std::string().swap(taken_);
   if (part.size() == bytes) return part;
 
+  // A frame that grew by doubling would be copied once more.
+  if (const size_t have = gathered_.size() + part.size(); have > gathered_.capacity()) {
+    gathered_.reserve(std::min(bytes, kGatheringGrowth * have));
+  }
   gathered_.append(part);
   if (gathered_.size() < bytes) return std::nullopt;
   taken_.swap(gathered_);

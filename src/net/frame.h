@@ -25,12 +25,15 @@ struct Greeting {
 };
 
 std::string encode(const Greeting& greeting);
-void append_frame(std::string& stream, std::string_view packet);
+// The packet may lie in two places.
+void append_frame(std::string& stream, std::string_view start, std::string_view rest = {});
 
 // Takes a stream in pieces of any size and gives back its packets. Only a frame that straddles
 // pieces is copied, and memory grows with the bytes that have come, not with those announced.
 class FrameReader {
  public:
+  // For a stream that TLS has authenticated, which is a far stronger check.
+  void trust_checksums() { trusts_checksums_ = true; }
   // `piece` must stay valid until `next` has returned empty, or `keep_rest` is called.
   void feed(std::string_view piece) { piece_ = piece; }
   // Copies what is left of the piece, so that its packets can be taken later. Nothing more may be
@@ -63,6 +66,7 @@ class FrameReader {
   // From the header of the frame being read.
   std::optional<uint32_t> packet_bytes_;
   uint32_t checksum_ = 0;
+  bool trusts_checksums_ = false;
   std::string fault_;
 };
 

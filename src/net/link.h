@@ -26,7 +26,8 @@ namespace roamtree::net {
 // The frames that one link has yet to write, in order, each held until its time has come.
 class Outbox {
  public:
-  void add(std::string_view packet);
+  // The packet may lie in two places.
+  void add(std::string_view start, std::string_view rest = {});
   // Lets the frames added since the last call leave at `time`, which must not go back.
   void release_at(Instant time);
   // The bytes that may leave by `now`.
@@ -84,7 +85,7 @@ class Link {
   // The peer has stopped sending, so the socket must be read until it says so.
   void note_hang_up() { hung_up_ = true; }
 
-  void enqueue(std::string_view packet) { outbox_.add(packet); }
+  void enqueue(std::string_view start, std::string_view rest) { outbox_.add(start, rest); }
   // Only before the first packet has been written.
   Outbox exchange_outbox(Outbox outbox) { return std::exchange(outbox_, std::move(outbox)); }
   // Writes what is due, or leaves that to `sender` unless it is null. Returns when to call again,

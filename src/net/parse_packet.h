@@ -70,7 +70,7 @@ class PacketParser {
   struct Messages {
     pb::Packet packet;
     Decoder decoder;
-    // The packet's other fields, joined.
+    // The packet's other fields that do not lie at its start, joined.
     std::string others;
     size_t bytes_parsed = 0;
   };

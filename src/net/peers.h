@@ -109,8 +109,8 @@ class Peers {
     pb::Packet packet;
     // Further fields of `packet`, already encoded. Joined encodings parse as one message.
     std::string encoded;
-    // How long that was in the last packet.
-    size_t last_encoded_bytes = 0;
+    // About the longest that it has lately been.
+    size_t usual_encoded_bytes = 0;
     // About what it has been sent in the last 50 ms before that packet left.
     size_t lately_sent_bytes = 0;
     int continuations = 0;

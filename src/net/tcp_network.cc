@@ -82,15 +82,16 @@ LinkId TcpNetwork::dial(const std::string& address) {
   return link;
 }
 
-void TcpNetwork::send(LinkId link, std::string_view packet) {
+void TcpNetwork::send_joined(LinkId link, std::string_view start, std::string_view rest) {
   Slot* slot = find(link);
   if (slot == nullptr || slot->link.is_broken()) return;
-  if (packet.size() > kMaxPacketBytes) {
+  const size_t bytes = start.size() + rest.size();
+  if (bytes > kMaxPacketBytes) {
     slot->link.abandon("a packet for it was over the size limit; please report this as a bug");
-  } else if (slot->link.backlog() + packet.size() > settings_.max_backlog_bytes) {
+  } else if (slot->link.backlog() + bytes > settings_.max_backlog_bytes) {
     slot->link.abandon("it does not read what it is sent; check whether it is overloaded");
   } else {
-    slot->link.enqueue(packet);
+    slot->link.enqueue(start, rest);
   }
   mark_writable(link, *slot);
 }

@@ -84,7 +84,8 @@ class TcpNetwork final : public Network {
   Address address() const { return local_address(listener_); }
 
   LinkId dial(const std::string& address) override;
-  void send(LinkId link, std::string_view packet) override;
+  void send(LinkId link, std::string_view packet) override { send_joined(link, packet, {}); }
+  void send_joined(LinkId link, std::string_view start, std::string_view rest) override;
   size_t backlog(LinkId link) const override;
   Duration time_since_transfer(LinkId link) const override;
   size_t arriving_bytes(LinkId link) const override;
