@@ -154,9 +154,10 @@ void Intake::check_and_run(const Source& source, pb::Continuation& continuation)
   if (source.prefixes != nullptr) translate_places(*source.prefixes, continuation);
   if (bulk_lane_.take(continuation)) return;
   if (!is_counted_on_arrival(continuation)) return walker.arrive(continuation);
-  const flow::Timing timing(transport_.meter(), walk::changes_state(continuation)
-                                                    ? flow::Work::kWrite
-                                                    : flow::Work::kLeaf);
+  const flow::Timing timing(
+      transport_.meter(),
+      walk::changes_state(continuation) ? flow::Work::kWrite : flow::Work::kLeaf,
+      walk::is_load(continuation) ? 0 : 1);
   walker.arrive(continuation);
 }
 
