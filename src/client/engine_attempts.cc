@@ -151,6 +151,10 @@ void Engine::attempt(PendingCall& pending) {
     return finish(pending, Outcome::kBadInput,
                   "These credentials are read-only; use some with the role read-write.");
   }
+  // The scan may be about to be shortened.
+  if (continuation_.has_scan() && !abandoned_writes_.empty()) {
+    pending.whole_from = pending.attempt + 1;
+  }
   if (abandoned_writes_.holds_up(continuation_, *pending.call)) return back_off(pending);
   const bool is_new_write = traits.changes_state && !is_cancellation;
   if (is_new_write) continuation_.mutable_write()->set_nonce(pending.nonce);

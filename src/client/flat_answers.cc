@@ -190,8 +190,7 @@ void FlatCalls::take_as_reply(const net::AnswerHeader& header, const net::FlatAn
   const PendingCall* pending = engine_.pending_calls_.find_on_wire(answer.call);
   if (pending != nullptr && pending->kind == walk::Heading::kScan &&
       answer.status <= pb::Reply::NO) {
-    // The rows are all that the scan lacked at that attempt, so they are no use if it has moved on.
-    if (pending->attempt_of(answer.call) <= pending->progressed_in) return;
+    if (pending->attempt_of(answer.call) < pending->whole_from) return;
     pb::Continuation& scan = engine_.continuation_;
     scan.Clear();
     pending->call->describe(scan);

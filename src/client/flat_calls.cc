@@ -309,10 +309,8 @@ bool FlatCalls::post(const pb::Continuation& attempt, PeerId server) {
       !walk::flatten(attempt, header, call)) {
     return false;
   }
-  // A flat answer is taken for all that is left of the scan.
   const PendingCall* pending = engine_.pending_calls_.find_on_wire(call.call);
-  if (pending == nullptr || pending->is_passed_on || pending->is_long_scan ||
-      (call.is_scan() && !engine_.abandoned_writes_.empty())) {
+  if (pending == nullptr || pending->attempt < pending->whole_from || pending->is_long_scan) {
     return false;
   }
   if (attempts_.bytes.empty() || attempts_.bytes.size() >= OutgoingCalls::kFullBytes ||
