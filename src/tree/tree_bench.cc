@@ -48,19 +48,37 @@ void lookup(State& state) {
 }
 BENCHMARK(lookup)->Arg(kHotRows)->Arg(kRows);
 
-void lookups_together(State& state) {
-  TestTree tree = loaded_tree();
-  Keys keys(state.range(0));
+std::string seat_as_numbers(uint64_t n) { return pair_key(n / 65536, n % 65536); }
+std::string seat_as_text(uint64_t n) {
+  return "event/" + std::to_string(1000 + n / 65536) + "/seat/" + std::to_string(100'000 + n % 65536);
+}
+
+// Each seat is held by the toss of a coin.
+void lookups_together(State& state, std::string (*key_of)(uint64_t)) {
+  Random random(1);
+  std::string packed;
+  RowWriter rows(packed);
+  for (uint64_t seat = 0; seat < 2 * kRows; seat++) {
+    if (random.chance(0.5)) rows.add({key_of(seat), kSmallValue});
+  }
+  TestTree tree;
+  tree.load(packed);
+  std::vector<std::string> keys(1 << 16);
+  for (std::string& key : keys) key = key_of(random.below(2 * state.range(0)));
+  size_t next = 0;
   std::array<Descent, kMostDescents> descents;
   while (state.KeepRunningBatch(descents.size())) {
-    for (Descent& descent : descents) descent = {&tree.nodes, tree.branch.root, keys.next()};
+    for (Descent& descent : descents) {
+      descent = {&tree.nodes, tree.branch.root, keys[next++ % keys.size()]};
+    }
     locate(descents);
     for (const Descent& descent : descents) {
       DoNotOptimize(descent.place.leaf->row_at(descent.place.index, descent.key));
     }
   }
 }
-BENCHMARK(lookups_together)->Arg(kHotRows)->Arg(kRows);
+BENCHMARK_CAPTURE(lookups_together, numbers, seat_as_numbers)->Arg(kHotRows)->Arg(kRows);
+BENCHMARK_CAPTURE(lookups_together, text, seat_as_text)->Arg(kHotRows)->Arg(kRows);
 
 void scan_20_rows_of_a_leaf(State& state) {
   TestTree tree = loaded_tree();
