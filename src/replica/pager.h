@@ -59,6 +59,7 @@ class Pager final : public tree::NodeSource {
     const auto found = slots_.find(id);
     return found == slots_.end() ? nullptr : use(found->second);
   }
+  void expect(NodeId id) override { slots_.prefetch(id); }
   // Notes that an operation gave up waiting. If a load is running, the cache grows for a while to
   // keep the nodes that the operation has gathered.
   void note_abandoned_wait();

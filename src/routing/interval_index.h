@@ -33,7 +33,7 @@ class IntervalIndex {
   const Value* find(const Map& map, Position at, auto high_of) {
     if (!flat_ && ++searches_without_ > map.size()) make(map);
     if (const auto value = flat_ ? flat_->find(at.key) : std::nullopt) {
-      return *value != nullptr && at.within({}, high_of(**value)) ? *value : nullptr;
+      return *value != nullptr && is_up_to(at, high_of(**value)) ? *value : nullptr;
     }
     const auto found = find_interval(map, at, high_of);
     return found == map.end() ? nullptr : &found->second;
@@ -41,6 +41,11 @@ class IntervalIndex {
 
  private:
   using Flat = RouteIndex<const Value*>;
+
+  // The key is not empty.
+  static bool is_up_to(Position at, std::string_view high) {
+    return at.before ? at.within({}, high) : is_below(at.key, high);
+  }
 
   void make(const Map& map) {
     std::optional<const Value*> first = nullptr;

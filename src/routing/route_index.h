@@ -7,10 +7,8 @@
 #pragma once
 
 #include <absl/numeric/int128.h>
-#include <endian.h>
 
 #include <algorithm>
-#include <array>
 #include <optional>
 #include <string>
 #include <utility>
@@ -41,7 +39,7 @@ class RouteIndex {
 
   // What holds at `key` and just before it. Empty if nothing does, or if the index cannot tell.
   std::optional<Value> find(std::string_view key) const {
-    if (key.empty() || (!prefix_.empty() && !key.starts_with(prefix_))) return std::nullopt;
+    if (key.empty() || (!prefix_.empty() && !tree::begins_with(key, prefix_))) return std::nullopt;
     if (heads_.empty()) return values_.front();
     const absl::uint128 head = head_of(key);
     // A binary search without branches, which would be mispredicted.
@@ -76,15 +74,8 @@ class RouteIndex {
   }
 
   absl::uint128 head_of(std::string_view key) const {
-    key.remove_prefix(prefix_.size());
-    std::array<char, sizeof(absl::uint128)> padded{};
-    const char* bytes = key.data();
-    if (key.size() < padded.size()) {
-      std::ranges::copy(key, padded.begin());
-      bytes = padded.data();
-    }
-    return absl::MakeUint128(be64toh(tree::load<uint64_t>(bytes)),
-                             be64toh(tree::load<uint64_t>(bytes + sizeof(uint64_t))));
+    return absl::MakeUint128(tree::word_at(key, prefix_.size()),
+                             tree::word_at(key, prefix_.size() + sizeof(uint64_t)));
   }
 
   std::string prefix_;

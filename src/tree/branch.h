@@ -27,6 +27,8 @@ class NodeSource {
   virtual const Node* get(NodeId id) = 0;
   // The node, if it exists and is at hand. This loads nothing, and a source may always return null.
   virtual const Node* peek(NodeId /*id*/) { return nullptr; }
+  // A hint that the node will soon be asked for. It has no effect but on the processor's cache.
+  virtual void expect(NodeId /*id*/) {}
 };
 
 // A handle on one branch. It is a plain value; the nodes themselves are in a NodeSource.

@@ -129,12 +129,44 @@ constexpr Origin origin_of(uint64_t expiry, size_t size) {
                                                       : Origin::kUnknown;
 }
 
+// As `text.starts_with(start)`. Keys are short, so a call to memcmp would cost more than its work.
+[[gnu::always_inline]] inline bool begins_with(std::string_view text, std::string_view start) {
+  const size_t size = start.size();
+  if (size > text.size()) return false;
+  if (size < 8 || size > 24) return text.starts_with(start);
+  const auto difference = [&](size_t at) {
+    return load<uint64_t>(&text[at]) ^ load<uint64_t>(&start[at]);
+  };
+  return (difference(0) | difference(size / 2 - 4) | difference(size - 8)) == 0;
+}
+
+// Up to eight bytes from `at` on, filled up with zeros, as a number that is ordered as they are.
+[[gnu::always_inline]] inline uint64_t word_at(std::string_view bytes, size_t at) {
+  if (at >= bytes.size()) return 0;
+  if (bytes.size() >= 8) [[likely]] {
+    const size_t from = std::min(at, bytes.size() - 8);
+    return __builtin_bswap64(load<uint64_t>(&bytes[from])) << 8 * (at - from);
+  }
+  uint64_t word = 0;
+  for (size_t index = at; index < bytes.size(); index++) {
+    word |= uint64_t{static_cast<uint8_t>(bytes[index])} << (56 - 8 * (index - at));
+  }
+  return word;
+}
+
 inline size_t shared_prefix_size(std::string_view a, std::string_view b) {
   const size_t most = std::min(a.size(), b.size());
   size_t size = 0;
-  while (size + 8 <= most && load<uint64_t>(&a[size]) == load<uint64_t>(&b[size])) size += 8;
-  while (size < most && a[size] == b[size]) ++size;
-  return size;
+  if (most < 8) {
+    while (size < most && a[size] == b[size]) ++size;
+    return size;
+  }
+  // The last word may overlap the one before.
+  for (;; size = std::min(size + 8, most - 8)) {
+    const uint64_t difference = load<uint64_t>(&a[size]) ^ load<uint64_t>(&b[size]);
+    if (difference != 0) return size + std::countr_zero(difference) / 8;
+    if (size + 8 == most) return most;
+  }
 }
 
 }  // namespace roamtree::tree

@@ -27,15 +27,17 @@ struct Descent {
   std::string_view key;
   // How many rows will be read from there.
   size_t rows = 1;
-  // The result. It stays unknown if a node is not in memory, and no load is begun.
+  // The result. It stays unknown if a node must be loaded first. That is then `missing`, and its
+  // load has begun.
   Place place;
+  NodeId missing = kNoNode;
 };
 
 // About as many as a core can wait for at once.
 inline constexpr size_t kMostDescents = 16;
 
 void locate(std::span<Descent> descents);
-// The same for one key, but with `descend`, which does begin loads.
+// The same for one key.
 Place locate(NodeSource& source, const Branch& branch, std::string_view key);
 
 }  // namespace roamtree::tree

@@ -58,14 +58,15 @@ TEST(Locate, FindsWhatSingleDescentsDoInTreesOfDifferentHeights) {
   }
 }
 
-TEST(Locate, BeginsNoLoad) {
+TEST(Locate, BeginsToLoadAMissingNodeAndNamesIt) {
   TestTree tree;
   tree.load(pack_held_seats(0, 1000));
   NoLeaves source(tree.nodes);
   std::array descents = {Descent{&source, tree.branch.root, "key"}, Descent{}};
   locate(descents);
   EXPECT_EQ(descents[0].place.leaf, nullptr);
-  EXPECT_TRUE(source.asked.empty());
+  EXPECT_EQ(source.asked, std::set{descents[0].missing});
+  EXPECT_EQ(descents[1].missing, kNoNode);
 }
 
 }  // namespace

@@ -19,7 +19,7 @@ class Search {
   // Counts the entries whose keys are below `key`, or with `inclusive`, at or below it.
   [[gnu::always_inline]] Search(const Node& node, std::string_view key, bool inclusive)
       : entries_(node.all_entries()), inclusive_(inclusive) {
-    if (!key.starts_with(node.prefix())) [[unlikely]] {
+    if (!begins_with(key, node.prefix())) [[unlikely]] {
       rank_ = key < node.prefix() ? 0 : node.count();
       return;
     }
@@ -47,18 +47,40 @@ class Search {
 
   [[gnu::always_inline]] void step() {
     const size_t half = left_ / 2;
-    const char* at = entries_.start_of(rank_ + half);
-    const size_t key_size = read_sound_varint(at) >> 1;
-    // The number may reach into the node's slack.
-    const bool is_passed = key_size == quick_key_size_
-                               ? number_at(at) < bound_
-                               : passes({at, key_size - entries_.prefix_size});
-    rank_ += (left_ - half) & -static_cast<size_t>(is_passed);
+    rank_ += (left_ - half) & -static_cast<size_t>(is_passed(rank_ + half));
     left_ = half;
+  }
+
+  // Another way to search: from a guess, in strides that grow until they have crossed the answer,
+  // and then by halves. A good guess spares half of the steps, and of the memory that they read.
+  [[gnu::always_inline]] void start_at(size_t guess) {
+    probe_ = guess;
+    stride_ = 2;
+  }
+  [[gnu::always_inline]] void prefetch_probe() const {
+    __builtin_prefetch(entries_.start_of(probe_));
+  }
+  [[gnu::always_inline]] void probe() {
+    const size_t passed = -static_cast<size_t>(is_passed(probe_));
+    const size_t end = probe_ + ((rank_ + left_ - probe_) & passed);
+    rank_ += (probe_ + 1 - rank_) & passed;
+    left_ = end - rank_;
+    const size_t stridden = probe_ - stride_ + (2 * stride_ & passed);
+    const size_t middle = rank_ + left_ / 2;
+    probe_ = middle + ((stridden - middle) & -static_cast<size_t>(stridden - rank_ < left_));
+    stride_ *= 4;
   }
 
  private:
   using Number = __uint128_t;
+
+  [[gnu::always_inline]] bool is_passed(size_t index) const {
+    const char* at = entries_.start_of(index);
+    const size_t key_size = read_sound_varint(at) >> 1;
+    // The number may reach into the node's slack.
+    return key_size == quick_key_size_ ? number_at(at) < bound_
+                                       : passes({at, key_size - entries_.prefix_size});
+  }
 
   // Big-endian, so that numbers are ordered as their bytes are.
   [[gnu::always_inline]] static Number number_at(const char* bytes) {
@@ -91,6 +113,8 @@ class Search {
   // The answer is between `rank_` and `rank_ + left_`.
   size_t rank_ = 0;
   size_t left_ = 0;
+  size_t probe_ = 0;
+  size_t stride_ = 0;
 };
 
 }  // namespace roamtree::tree
