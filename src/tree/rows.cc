@@ -45,7 +45,9 @@ char* put_node_bytes(char* to, std::string_view bytes) {
 
 size_t shared_in_node(std::string_view a, std::string_view b) {
   const uint64_t difference = load<uint64_t>(a.data()) ^ load<uint64_t>(b.data());
-  if (difference == 0) return shared_prefix_size(a, b);
+  if (difference == 0) [[unlikely]] {
+    return shared_prefix_size(a, b);
+  }
   return std::min({a.size(), b.size(), static_cast<size_t>(std::countr_zero(difference)) / 8});
 }
 
@@ -61,7 +63,9 @@ char* put_following_rows(char* to, Node::Entries entries, size_t start, size_t l
     previous = entry.suffix;
     entry.suffix.remove_prefix(shared);
     to = put_sizes(to, entries.prefix_size + shared, entry, origins);
-    to = put_node_bytes(put_node_bytes(to, entry.suffix), entry.value);
+    // Unless an expiry lies between them, the key and the value are one run of bytes.
+    to = entry.expiry == kNoExpiry ? put_node_bytes(to, {entry.suffix.begin(), entry.value.end()})
+                                   : put_node_bytes(put_node_bytes(to, entry.suffix), entry.value);
   }
   return to;
 }

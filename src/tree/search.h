@@ -51,26 +51,6 @@ class Search {
     left_ = half;
   }
 
-  // Another way to search: from a guess, in strides that grow until they have crossed the answer,
-  // and then by halves. A good guess spares half of the steps, and of the memory that they read.
-  [[gnu::always_inline]] void start_at(size_t guess) {
-    probe_ = guess;
-    stride_ = 2;
-  }
-  [[gnu::always_inline]] void prefetch_probe() const {
-    __builtin_prefetch(entries_.start_of(probe_));
-  }
-  [[gnu::always_inline]] void probe() {
-    const size_t passed = -static_cast<size_t>(is_passed(probe_));
-    const size_t end = probe_ + ((rank_ + left_ - probe_) & passed);
-    rank_ += (probe_ + 1 - rank_) & passed;
-    left_ = end - rank_;
-    const size_t stridden = probe_ - stride_ + (2 * stride_ & passed);
-    const size_t middle = rank_ + left_ / 2;
-    probe_ = middle + ((stridden - middle) & -static_cast<size_t>(stridden - rank_ < left_));
-    stride_ *= 4;
-  }
-
  private:
   using Number = __uint128_t;
 
@@ -113,8 +93,6 @@ class Search {
   // The answer is between `rank_` and `rank_ + left_`.
   size_t rank_ = 0;
   size_t left_ = 0;
-  size_t probe_ = 0;
-  size_t stride_ = 0;
 };
 
 }  // namespace roamtree::tree

@@ -50,7 +50,8 @@ BENCHMARK(lookup)->Arg(kHotRows)->Arg(kRows);
 
 std::string seat_as_numbers(uint64_t n) { return pair_key(n / 65536, n % 65536); }
 std::string seat_as_text(uint64_t n) {
-  return "event/" + std::to_string(1000 + n / 65536) + "/seat/" + std::to_string(100'000 + n % 65536);
+  return "event/" + std::to_string(1000 + n / 65536) + "/seat/" +
+         std::to_string(100'000 + n % 65536);
 }
 
 // Each seat is held by the toss of a coin.
