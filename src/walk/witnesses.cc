@@ -14,7 +14,6 @@ const Bound kMostKeptBytes{"bytes of replies that wait for witnesses", 8 << 20, 
 // About what a message takes besides its replies.
 constexpr size_t kBytesPerMessage = 1024;
 constexpr size_t kMostSpares = 32;
-constexpr size_t kLargestSpareBytes = 32 << 10;
 // No group has more members (raft/membership.h).
 constexpr int kMostWitnesses = 16;
 // How long replies are kept once every witness has been asked. Well short of an attempt's timeout.
@@ -170,6 +169,7 @@ void Witnesses::keep(PeerId home, pb::ProvisionalReplies& message) {
   if (spare_.empty()) spare_.push_back(std::make_unique<Kept>());
   std::unique_ptr<Kept> kept = std::move(spare_.back());
   spare_.pop_back();
+  spare_bytes_ -= kept->bytes;
   kept->message.Swap(&message);
   kept->home = home;
   kept->bytes = kept->message.replies().capacity() + kBytesPerMessage;
@@ -276,7 +276,9 @@ void Witnesses::release(absl::FunctionRef<void(PeerId home, std::string_view rep
   for (std::unique_ptr<Kept>& kept : settled_) {
     take(kept->home, kept->message.replies());
     kept_bytes_ -= kept->bytes;
-    if (spare_.size() < kMostSpares && kept->bytes <= kLargestSpareBytes) {
+    // A spare counts in full once it is used again, so it must leave room for others.
+    if (spare_.size() < kMostSpares && spare_bytes_ + kept->bytes <= kMostKeptBytes.value() / 8) {
+      spare_bytes_ += kept->bytes;
       kept->message.Clear();
       spare_.push_back(std::move(kept));
     }

@@ -128,6 +128,7 @@ class Witnesses {
   std::vector<std::unique_ptr<Kept>> settled_;
   // These keep their memory for later replies.
   std::vector<std::unique_ptr<Kept>> spare_;
+  size_t spare_bytes_ = 0;
   size_t kept_bytes_ = 0;
 };
 
