@@ -46,12 +46,11 @@ void BatchRunner::run(std::span<const ArrivedCalls> batch, Instant now) {
   for (const ArrivedCalls& from : batch) {
     const bool is_given_up = holds_keys_from_before(std::max(from.section.header.era, known_era),
                                                     parts_.leadership.group());
-    net::FlatCall flat;
-    for (net::CallReader calls(from.section.calls); calls.next(flat);) {
+    for (net::CallReader calls(from.section.calls); calls.next(reads_.calls[reads_.count].flat);) {
       if (is_given_up) {
         to_inflate_.push_back({&from, calls.last()});
       } else {
-        add(from, flat, calls.last());
+        add(from, calls.last());
       }
     }
   }
@@ -63,7 +62,8 @@ void BatchRunner::run(std::span<const ArrivedCalls> batch, Instant now) {
   inflate_others();
 }
 
-void BatchRunner::add(const ArrivedCalls& from, const net::FlatCall& flat, std::string_view bytes) {
+void BatchRunner::add(const ArrivedCalls& from, std::string_view bytes) {
+  const net::FlatCall& flat = reads_.calls[reads_.count].flat;
   const bool is_write = flat.is_write();
   const Position at = flat.position();
   const group::OwnedBranch* owned = parts_.leadership.group().owned_branches().find(at);
@@ -74,7 +74,11 @@ void BatchRunner::add(const ArrivedCalls& from, const net::FlatCall& flat, std::
     return to_inflate_.push_back({&from, bytes});
   }
   Descents& next = is_write ? writes_ : reads_;
-  next.calls[next.count] = {flat, bytes, &from, owned};
+  Call& call = next.calls[next.count];
+  if (is_write) call.flat = flat;
+  call.bytes = bytes;
+  call.from = &from;
+  call.owned = owned;
   next.descents[next.count] = {.source = at.before ? nullptr : &parts_.leadership.nodes(),
                                .root = owned->branch.root,
                                .key = flat.key,
@@ -113,12 +117,13 @@ void BatchRunner::run_writes() {
   }
 }
 
-// A node that is missing is read at once if that is quick, and otherwise begins to load.
+// A reverse scan needs a descent of its own. The place is unknown while a node is being loaded.
 tree::Place BatchRunner::place_of(const Call& call, tree::Place located) const {
   if (located.leaf != nullptr) [[likely]] {
     return located;
   }
   const Position at = call.flat.position();
+  if (!at.before) return {};
   const tree::Node* leaf = tree::descend(parts_.leadership.nodes(), call.owned->branch, at);
   return leaf == nullptr ? tree::Place{} : tree::Place{leaf, leaf->lower_bound(at.key)};
 }
@@ -237,6 +242,7 @@ void BatchRunner::count_bytes() {
 
 void BatchRunner::inflate_others() {
   for (const ToInflate& call : to_inflate_) {
+    RT_REACHED("home: a flat call was inflated");
     pb::Continuation continuation = inflated(*call.from, call.bytes, now_);
     parts_.mirror_service.decide_next_offer(call.offers);
     take_(continuation, *call.from);

@@ -75,7 +75,8 @@ class BatchRunner {
     std::optional<bool> offers;
   };
 
-  void add(const ArrivedCalls& from, const net::FlatCall& flat, std::string_view bytes);
+  // The call has been read into the next place for a read.
+  void add(const ArrivedCalls& from, std::string_view bytes);
   void run_reads();
   void run_writes();
   tree::Place place_of(const Call& call, tree::Place located) const;

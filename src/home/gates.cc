@@ -96,9 +96,15 @@ bool Gates::stop(Gate gate, pb::Continuation& call) {
     case Gate::kRun:
       break;
   }
-  if (run_(call)) return false;
-  queue(gate).add(call);
-  return true;
+  const std::optional<Wait> wait = run(call);
+  if (wait) queue(gate).add(call, {}, *wait);
+  return wait.has_value();
+}
+
+// Empty if the call need not wait.
+std::optional<Wait> Gates::run(pb::Continuation& call) {
+  parts_.wait = {};
+  return run_(call) ? std::nullopt : std::optional(parts_.wait);
 }
 
 void Gates::pass(Gate first, pb::Continuation& call) {
@@ -158,7 +164,10 @@ Instant Gates::release_moved(Instant now) {
 
 Instant Gates::run_again() {
   const uint64_t rejected = parts_.responder.rejections();
-  const Instant wake = queue(Gate::kRun).retry(run_);
+  AwaitedCounts counts;
+  counts[Awaited::kLoads] = parts_.leadership.nodes().loads_completed();
+  counts[Awaited::kErasures] = parts_.expirer.finished_leaves();
+  const Instant wake = queue(Gate::kRun).wake(counts, std::bind_front(&Gates::run, this));
   if (parts_.responder.rejections() != rejected) parts_.leadership.nodes().note_abandoned_wait();
   return wake;
 }

@@ -53,6 +53,8 @@ class Gates {
     flow::Meter& meter;
     Responder& responder;
     Leadership& leadership;
+    Wait& wait;
+    Expirer& expirer;
     HoldEnds& hold_ends;
     const StreamService& stream_service;
     const Writer& writer;
@@ -60,7 +62,8 @@ class Gates {
     MarkGate& mark_gate;
     Mover& mover;
   };
-  // Runs a call that has passed all other gates. Returns false if it must wait.
+  // Runs a call that has passed all other gates. Returns false if it must wait, and may then have
+  // said in `wait` for what.
   using Run = std::function<bool(pb::Continuation&)>;
 
   Gates(const Parts& parts, const WaitSettings& settings, const std::shared_ptr<WaitBudget>& budget,
@@ -98,6 +101,7 @@ class Gates {
   bool stops_reads(Instant now) const { return now >= parts_.hold_ends.reads_wait_from(); }
   Instant release(Gate gate, Instant now);
   Instant release_moved(Instant now);
+  std::optional<Wait> run(pb::Continuation& call);
   Instant run_again();
 
   const Parts parts_;

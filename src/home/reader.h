@@ -22,13 +22,15 @@ class Reader {
  public:
   Reader(const Leadership& leadership, Responder& responder, walk::Walker& walker,
          MirrorService& mirror_service, Expirer& expirer, ProvisionalAnswers& provisional,
-         const Clock& clock, Counters& counters, PeerId self, uint32_t scan_window_bytes)
+         Wait& wait, const Clock& clock, Counters& counters, PeerId self,
+         uint32_t scan_window_bytes)
       : leadership_(leadership),
         responder_(responder),
         walker_(walker),
         mirror_service_(mirror_service),
         expirer_(expirer),
         provisional_(provisional),
+        wait_(wait),
         clock_(clock),
         counters_(counters),
         self_(self),
@@ -57,6 +59,7 @@ class Reader {
  private:
   Progress sweep_leaves(walk::Sweep sweep, uint32_t age_ms, const group::OwnedBranch& owned,
                         tree::Place place, std::string& packed);
+  const tree::Node* if_loaded(const tree::Node* node);
   std::optional<tree::Row> shown(std::optional<tree::Row> row) const;
   const tree::Node* leaf_after(const tree::Node& leaf, const group::OwnedBranch& owned,
                                Position at) const;
@@ -76,6 +79,7 @@ class Reader {
   MirrorService& mirror_service_;
   Expirer& expirer_;
   ProvisionalAnswers& provisional_;
+  Wait& wait_;
   const Clock& clock_;
   Counters& counters_;
   const PeerId self_;

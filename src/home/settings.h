@@ -18,7 +18,8 @@ struct ExpirySettings {
   // A backlog is cleared as fast as the members have time to spare (home/time/expirer.h). This is
   // the least that a leaf is taken to cost them, which matters until they have measured it.
   Duration time_per_leaf = 5us;
-  size_t leaves_per_entry = 32;
+  // About a millisecond of work for each replica.
+  size_t leaves_per_entry = 128;
   // No read sees a row that is further overdue. Far above the interval and a commit, so that reads
   // wait only when something has held the erasure up.
   Duration grace = 100ms;

@@ -8,11 +8,13 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "home/responder.h"
 #include "home/settings.h"
 #include "home/upkeep/outage_tracker.h"
+#include "home/wait.h"
 #include "net/admission.h"
 
 namespace roamtree::home {
@@ -43,12 +45,17 @@ class WaitQueue {
 
   // Moves the continuation into the queue, and returns when it will time out. If the queue is full,
   // rejects it and returns kNever.
-  Instant add(pb::Continuation& continuation, raft::ReadTicket ticket = {});
+  Instant add(pb::Continuation& continuation, raft::ReadTicket ticket = {}, Wait wait = {});
   // Removes each continuation for which `run` returns true, and rejects any other that has timed
   // out. `run` may add to the queue. Returns when the next will time out, or the present if the
   // turn had no time to try them all: the rest are then tried first in the next turn.
   Instant retry(absl::FunctionRef<bool(pb::Continuation&)> run,
                 pb::Reply::Status rejection = pb::Reply::UNAVAILABLE);
+  // Like `retry`, but runs only those whose waits are over by these counts, or that have timed out.
+  // `run` returns the continuation's next wait, if it has one.
+  Instant wake(const AwaitedCounts& counts,
+               absl::FunctionRef<std::optional<Wait>(pb::Continuation&)> run,
+               pb::Reply::Status rejection = pb::Reply::UNAVAILABLE);
   // Like `retry`, for a queue whose tickets rise. It removes and runs the continuations whose
   // tickets are `confirmed` or earlier, and looks at the others only when one has timed out.
   Instant run_confirmed(raft::ReadTicket confirmed, absl::FunctionRef<void(pb::Continuation&)> run);
@@ -61,6 +68,7 @@ class WaitQueue {
     Instant give_up_at;
     size_t bytes;
     raft::ReadTicket ticket;
+    Wait wait;
   };
 
   bool is_full_for(const pb::Continuation& continuation) const;
@@ -77,8 +85,10 @@ class WaitQueue {
 
   std::deque<Waiting> waiting_;
   size_t bytes_ = 0;
-  // No continuation times out before this. Only `run_confirmed` moves it on.
+  // No continuation times out before this.
   Instant first_timeout_ = kNever;
+  // No wait is over below these counts.
+  AwaitedCounts first_ends_ = AwaitedCounts::of_no_waits();
 };
 
 }  // namespace roamtree::home

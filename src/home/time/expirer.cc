@@ -18,6 +18,11 @@ constexpr Duration kLongestSweepPause = 1s;
 constexpr Duration kPriceHalfLife = 1s;
 // By this age of a backlog the sweep has all the time that it can get, and new holds are slowed.
 constexpr Duration kLongBacklog = 10s;
+// Writes wait behind the erasures in the log, so those that reads wait for have only this many.
+constexpr size_t kMostAwaitedEntries = 4;
+// A sweep is made smaller if it would cost a member more than this, down to this many leaves.
+constexpr Duration kSweepWork = 2ms;
+constexpr size_t kLeastSweptLeaves = 32;
 
 Duration time_until(uint64_t expiry, uint64_t now_ms) {
   const uint64_t left_ms = expiry - std::min(expiry, now_ms);
@@ -32,10 +37,7 @@ bool Expirer::prioritize_if_overdue(const tree::Node& leaf, uint64_t expiry, uin
   RT_REACHED("expiry: a read waited for an overdue row to be erased");
   // The group's time has not reached the expiry, so an erasure would do nothing yet.
   if (!tree::has_expired(expiry, time_ms())) return true;
-  const bool is_known = std::ranges::find(awaited_, leaf.low(), &KeyRange::low) != awaited_.end();
-  if (!is_known && awaited_.size() < settings_.leaves_per_entry) {
-    awaited_.push_back({std::string(leaf.low()), std::string(leaf.high())});
-  }
+  wait_ = {Awaited::kErasures, awaited_.add(leaf)};
   return true;
 }
 
@@ -109,25 +111,41 @@ bool Expirer::is_about_to_end(const tree::Node* leaf, std::string_view key) {
          !tree::has_expired(row->expiry, time_ms());
 }
 
+uint64_t Expirer::finished_leaves() {
+  awaited_.applied(leadership_.replica().applied_index());
+  return awaited_.finished();
+}
+
 Instant Expirer::turn(Instant now) {
   first_erasable_end_.reset();
   const uint64_t earliest = first_erasable_end();
-  if (earliest == tree::kNoExpiry || is_in_log()) return kNever;
+  const Instant wake = erase_awaited(earliest, now);
+  if (earliest == tree::kNoExpiry || is_sweep_in_log()) return wake;
   if (full_since_ != kNever && leadership_.replica().full_voters().empty()) {
     full_since_ = kNever;
     rest_until_ = now;
   }
   const Instant due = std::max(
       {now + time_until(earliest, leadership_.present_ms()), rest_until_, next_sweep_at()});
-  if (now < due && awaited_.empty()) return due;
-  if (leadership_.is_followed(now) && leadership_.takes_proposals() &&
-      !leadership_.is_shifting_holds() && has_come(earliest)) {
-    std::vector<KeyRange> leaves = std::exchange(awaited_, {});
-    if (now >= due) sweep(leaves, now);
-    erase(leaves);
-  }
+  if (now < due) return std::min(wake, due);
+  if (may_log(earliest, now)) sweep(now);
   // Whatever stood in the way usually brings a turn of its own when it ends.
-  return is_in_log() ? kNever : now + settings_.interval;
+  return is_sweep_in_log() ? wake : now + settings_.interval;
+}
+
+bool Expirer::may_log(uint64_t earliest, Instant now) {
+  return earliest != tree::kNoExpiry && leadership_.is_followed(now) &&
+         leadership_.takes_proposals() && !leadership_.is_shifting_holds() && has_come(earliest);
+}
+
+// The reads of leaves that cannot be logged are run again in the next turn.
+Instant Expirer::erase_awaited(uint64_t earliest, Instant now) {
+  if (!awaited_.has_unlogged()) return kNever;
+  if (!may_log(earliest, now)) awaited_.skip_unlogged();
+  while (awaited_.has_unlogged() && awaited_.entries_in_log() < kMostAwaitedEntries) {
+    awaited_.logged(erase(awaited_.take_unlogged(settings_.leaves_per_entry)));
+  }
+  return now + settings_.interval;
 }
 
 // Asks the members for their clocks, if most have not yet said that the time has come.
@@ -184,17 +202,23 @@ Duration Expirer::pause_per_leaf(float highest_price) const {
   return pause;
 }
 
-// Adds to `leaves` the next ones of this pass that have expired rows.
-void Expirer::sweep(std::vector<KeyRange>& leaves, Instant now) {
-  const size_t awaited = leaves.size();
-  const size_t limit = awaited + settings_.leaves_per_entry;
+size_t Expirer::leaves_per_sweep() const {
+  const size_t most = settings_.leaves_per_entry;
+  const Duration each = std::max<Duration>(pause_per_leaf(/*highest_price=*/1), 1ns);
+  return std::clamp<size_t>(kSweepWork / each, std::min(most, kLeastSweptLeaves), most);
+}
+
+// Erases from the next leaves of this pass that have expired rows.
+void Expirer::sweep(Instant now) {
+  const size_t limit = leaves_per_sweep();
+  std::vector<KeyRange> leaves;
   const uint64_t now_ms = time_ms();
   for (const auto& [low, owned] : leadership_.group().owned_branches().all()) {
     // A sealed branch must stay as it was offered. Its rows expire at their next home.
     if (owned.sealed_for) continue;
     tree::find_expired_leaves(leadership_.nodes(), owned.branch, cursor_, now_ms, limit, leaves);
   }
-  const auto found = static_cast<int64_t>(leaves.size() - awaited);
+  const auto found = static_cast<int64_t>(leaves.size());
   cursor_ = RT_REACHED_IF("bound: leaves in an erasure", leaves.size() == limit)
                 ? leaves.back().high
                 : "";
@@ -206,6 +230,7 @@ void Expirer::sweep(std::vector<KeyRange>& leaves, Instant now) {
       std::min<int64_t>(allowance_bytes_, 0) + found * leadership_.group().node_bytes() / 2;
   rest_until_ = cursor_.empty() ? now + settings_.interval : now;
   spare_full_disks(now);
+  swept_at_ = erase(std::move(leaves));
 }
 
 // Each entry takes a block of the little room that is kept for reads. So while the disks are full,
@@ -233,12 +258,12 @@ bool Expirer::are_all_expired_rows_pinned(const KeyRange& keys) const {
   return true;
 }
 
-void Expirer::erase(std::vector<KeyRange>& leaves) {
+replica::LogIndex Expirer::erase(std::vector<KeyRange> leaves) {
   if (leadership_.group().intents().has_pins()) {
     std::erase_if(leaves,
                   [this](const KeyRange& keys) { return are_all_expired_rows_pinned(keys); });
   }
-  if (leaves.empty()) return;
+  if (leaves.empty()) return {};
 
   pb::Command command;
   for (const KeyRange& leaf : leaves) {
@@ -246,7 +271,7 @@ void Expirer::erase(std::vector<KeyRange>& leaves) {
     logged.set_low(leaf.low);
     logged.set_high(leaf.high);
   }
-  if (const auto index = leadership_.propose(command)) logged_at_ = *index;
+  return leadership_.propose(command).value_or(replica::LogIndex{});
 }
 
 }  // namespace roamtree::home

@@ -7,6 +7,9 @@
 // Inner nodes know the earliest expiry below them, so only leaves with work in them are visited,
 // and a group with no such row pays one comparison a turn.
 //
+// A leaf that a read is waiting for is logged in the same turn, and the read is run again when that
+// entry has been applied (awaited_leaves.h).
+//
 // Leaves that no read is waiting for are swept in spare time. After each entry, a server's homes
 // all pause for as long as that entry's work is worth to the member that is shortest of time: its
 // cost there, times that member's price (flow/signal.h). So an idle cluster gives about half its
@@ -25,6 +28,8 @@
 
 #include "home/leadership.h"
 #include "home/settings.h"
+#include "home/time/awaited_leaves.h"
+#include "home/wait.h"
 
 namespace roamtree::home {
 
@@ -41,8 +46,12 @@ struct ExpiryBudget {
 class Expirer {
  public:
   Expirer(const ExpirySettings& settings, Leadership& leadership, const net::Transport& transport,
-          ExpiryBudget& budget)
-      : settings_(settings), leadership_(leadership), transport_(transport), budget_(budget) {}
+          ExpiryBudget& budget, Wait& wait)
+      : settings_(settings),
+        leadership_(leadership),
+        transport_(transport),
+        budget_(budget),
+        wait_(wait) {}
 
   // True if a read must wait because a row of the leaf is long overdue, as after an outage or in a
   // backlog. That leaf is then erased ahead of the others. A read is judged by when its call began,
@@ -82,6 +91,8 @@ class Expirer {
   // False if a write that may add holds must wait for the sweep.
   bool admits_holds() const;
   void note_holds(size_t bytes);
+  // The count of Awaited::kErasures.
+  uint64_t finished_leaves();
   Instant turn(Instant now);
 
  private:
@@ -93,28 +104,32 @@ class Expirer {
                              std::string_view high) const;
   void lower_to_unpinned_end(NodeId id, uint64_t earliest, uint64_t& first) const;
   uint64_t first_erasable_end() const;
-  bool is_in_log() const { return !leadership_.has_applied(logged_at_); }
+  bool is_sweep_in_log() const { return !leadership_.has_applied(swept_at_); }
+  bool may_log(uint64_t earliest, Instant now);
+  Instant erase_awaited(uint64_t earliest, Instant now);
+  size_t leaves_per_sweep() const;
   uint64_t time_ms() const { return leadership_.time_ms(); }
   bool has_come(uint64_t expiry);
   Duration backlog_age() const;
   Instant next_sweep_at() const;
   Duration pause_per_leaf(float highest_price) const;
   void spare_full_disks(Instant now);
-  void sweep(std::vector<KeyRange>& leaves, Instant now);
+  void sweep(Instant now);
   bool are_all_expired_rows_pinned(const KeyRange& keys) const;
-  void erase(std::vector<KeyRange>& leaves);
+  // Returns the entry's index, or zero if none was logged.
+  replica::LogIndex erase(std::vector<KeyRange> leaves);
 
   const ExpirySettings& settings_;
   Leadership& leadership_;
   const net::Transport& transport_;
   ExpiryBudget& budget_;
+  Wait& wait_;
 
-  // The leaves that reads are waiting for: no more than fit in one entry.
-  std::vector<KeyRange> awaited_;
+  AwaitedLeaves awaited_;
   // What `first_erasable_end` has found since the last turn began, if it had to search.
   mutable std::optional<uint64_t> first_erasable_end_;
-  // The latest erasure. Only one is in the log at a time.
-  replica::LogIndex logged_at_{};
+  // The latest sweep's entry. Only one is in the log at a time.
+  replica::LogIndex swept_at_{};
   raft::ReadTicket clocks_asked_ = raft::ReadTicket::min();
   // Where the next sweep begins. A backlog is cleared in passes over the keys: if each entry began
   // at the first leaf, it would take the few rows that had expired there since the last entry, and
