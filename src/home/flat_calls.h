@@ -47,6 +47,8 @@ inline net::FlatCall call_in(std::string_view bytes) {
 inline void inflate(const ArrivedCalls& from, std::string_view bytes,
                     pb::Continuation& continuation) {
   walk::inflate(from.section, call_in(bytes), continuation);
+  // It has been counted here. At any home that it goes on to, it stands for itself.
+  continuation.clear_demand();
 }
 
 }  // namespace roamtree::home

@@ -1,0 +1,149 @@
+// Stories about what a home does with flat calls (src/home/batch_runner.h), and with calls that
+// wait.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "base/probes.h"
+#include "sim/testing.h"
+
+namespace roamtree::sim::flat_home_test {
+namespace {
+
+// How often a probe has been reached since this was made.
+class Reached {
+ public:
+  explicit Reached(std::string name) : name_(std::move(name)) {}
+  uint64_t times() const { return Probe::counts().at(name_) - before_; }
+
+ private:
+  const std::string name_;
+  const uint64_t before_ = Probe::counts().at(name_);
+};
+
+std::string seat(int number) { return fmt::format("seat{:04}", number); }
+
+// The planner moves nothing, so all the seats stay in one branch.
+ClusterSettings unmoved() {
+  ClusterSettings settings;
+  settings.server.control_plane.placement.slack_pages = 1 << 20;
+  settings.server.home.comfortable_load = 1;
+  settings.server.home.node_bytes = 200;
+  return settings;
+}
+
+void load_seats(int count, SimulatedClient& client) {
+  std::vector<Row> rows;
+  rows.reserve(count);
+  for (int number = 0; number < count; number++) rows.push_back({seat(number), "free"});
+  ASSERT_TRUE(client.load(rows).ok());
+}
+
+TEST(FlatHome, RunsHoldsIdsConditionsAndShortScansWithoutInflatingThem) {
+  Cluster cluster(unmoved());
+  found_on_a_quick_network(cluster);
+  SimulatedClient& alice = cluster.add_client(Policy::kRoute);
+  load_seats(100, alice);
+  cluster.wait(1s);
+  const Reached inflated("home: a flat call was inflated");
+  const Reached confirmed("home: a flat call waited for a majority");
+
+  ASSERT_TRUE(alice.put(seat(7), "held", {.if_value = "free", .ttl = 1min}).ok());
+  EXPECT_EQ(confirmed.times(), 1);
+  const Result lost = alice.insert(seat(7), "bob");
+  EXPECT_EQ(lost.outcome, Outcome::kNo);
+  EXPECT_EQ(lost.value, "held");
+  EXPECT_GT(alice.get(seat(7)).expires_at, cluster.right_time() + 50s);
+  EXPECT_TRUE(
+      alice.put(seat(7), "sold", {.if_value = "held", .request_id = cluster.new_request_id()})
+          .ok());
+  EXPECT_TRUE(alice.erase(seat(8)).ok());
+
+  const Result forwards = alice.scan({.from = seat(5), .limit = 30});
+  ASSERT_EQ(forwards.rows.size(), 30);
+  EXPECT_EQ(forwards.rows.back().key, seat(35));
+  const Result backwards = alice.scan({.from = seat(7), .to = seat(40), .reverse = true});
+  ASSERT_EQ(backwards.rows.size(), 32);
+  EXPECT_EQ(backwards.rows.back().value, "sold");
+  EXPECT_EQ(inflated.times(), 0);
+
+  EXPECT_EQ(alice.scan({.from = "seat", .to = "seau"}).rows.size(), 99);
+  expect_all_to_be_well(cluster);
+}
+
+TEST(FlatHome, KeepsReadsFlatWhileTheirLeavesLoad) {
+  ClusterSettings settings = unmoved();
+  settings.server.replica.cache_bytes = 0;
+  settings.server.replica.checkpoint_bytes = 4 << 10;
+  Cluster cluster(settings);
+  found_on_a_quick_network(cluster);
+  SimulatedClient& alice = cluster.add_client(Policy::kRoute);
+  load_seats(2000, alice);
+  cluster.wait(5s);
+  const Reached inflated("home: a flat call was inflated");
+  const Reached cold("home: a flat call waited for a node");
+
+  for (int number = 0; number < 1900; number += 97) {
+    EXPECT_EQ(alice.get(seat(number)).value, "free");
+    EXPECT_EQ(alice.scan({.from = seat(number + 40), .limit = 25}).rows.size(), 25);
+  }
+  EXPECT_GT(cold.times(), 0);
+  EXPECT_EQ(inflated.times(), 0);
+  expect_all_to_be_well(cluster);
+}
+
+TEST(FlatHome, GivesUpAHoldThatWaitsForAMajorityWhichHasGone) {
+  Cluster cluster(unmoved());
+  found_on_a_quick_network(cluster);
+  SimulatedClient& alice = cluster.add_client(Policy::kRoute);
+  ASSERT_TRUE(alice.put("aisle", "a").ok());
+  SimulatedServer& home = cluster.home_of("seat");
+  const Reached confirmed("home: a flat call waited for a majority");
+  for (SimulatedServer& other : cluster.servers()) {
+    if (&other != &home) cluster.cut_between(home.host(), other.host());
+  }
+
+  EXPECT_TRUE(alice.insert("seat", "alice", {.ttl = 1min}).ok());
+  EXPECT_GT(confirmed.times(), 0);
+  EXPECT_NE(&cluster.home_of("seat"), &home);
+  cluster.heal();
+  EXPECT_EQ(alice.get("seat").value, "alice");
+  expect_all_to_be_well(cluster);
+}
+
+// The sweep is as slow as it can be, so the reads must have their leaves erased themselves.
+TEST(EndedHolds, ThatManyReadsMeetAreErasedInAFewEntriesAndEachReadWaitsOnce) {
+  constexpr int kLeaves = 400;
+  ClusterSettings settings = unmoved();
+  settings.server.home.expiry.time_per_leaf = 1s;
+  Cluster cluster(settings);
+  found_on_a_quick_network(cluster);
+  SimulatedClient& alice = cluster.add_client(Policy::kRoute);
+  const WallTime end = cluster.right_time() + 2s;
+  std::vector<Row> rows;
+  for (int leaf = 0; leaf < kLeaves; leaf++) {
+    rows.push_back({seat(2 * leaf), "held", end});
+    rows.push_back({seat(2 * leaf + 1), std::string(120, 's')});
+  }
+  ASSERT_TRUE(alice.load(rows).ok());
+  cluster.wait(end - cluster.right_time() + 300ms);
+  ASSERT_TRUE(alice.get(seat(1)).ok());
+  const Reached waits("expiry: a read waited for an overdue row to be erased");
+
+  const replica::Replica& led =
+      *cluster.home_of("seat").process().replicas().find(cluster.owner_of("seat"));
+  const uint64_t entries = raw(led.last_index());
+  int absent = 0;
+  for (int leaf = 0; leaf < kLeaves; leaf++) {
+    alice.begin({.key = seat(2 * leaf)},
+                [&](const check::Call& call) { absent += call.result.outcome == Outcome::kNo; });
+  }
+  ASSERT_TRUE(cluster.wait_until([&] { return absent == kLeaves; }));
+  // A read is stopped once while it is flat, and once as a continuation.
+  EXPECT_GT(waits.times(), kLeaves);
+  EXPECT_LE(waits.times(), 2 * kLeaves);
+  EXPECT_LT(raw(led.last_index()) - entries, kLeaves / 32);
+  EXPECT_EQ(cluster.verify(), "");
+}
+
+}  // namespace
+}  // namespace roamtree::sim::flat_home_test
