@@ -58,8 +58,12 @@ class Rows {
   bool empty() const { return entries_.empty(); }
   RowView operator[](size_t index) const& {
     const Entry& entry = entries_[index];
-    const char* key = bytes_.data() + entry.offset;
-    return {{key, entry.key_size}, {key + entry.key_size, entry.value_size}, entry.expires_at};
+    const char* key = reinterpret_cast<const char*>(bytes_.data()) + entry.offset;
+    RowView row{{key, entry.key_size}, {key + entry.key_size, entry.value_size}, std::nullopt};
+    if (entry.expiry_ms != Entry::kPermanent) {
+      row.expires_at = WallTime(std::chrono::milliseconds(entry.expiry_ms));
+    }
+    return row;
   }
   RowView front() const& { return (*this)[0]; }
   RowView back() const& { return (*this)[size() - 1]; }
@@ -80,9 +84,9 @@ class Rows {
   void push_back(const RowView& row) {
     const size_t offset = empty() ? 0 : entries_.back().end();
     const Entry entry{offset, static_cast<uint32_t>(row.key.size()),
-                      static_cast<uint32_t>(row.value.size()), row.expires_at};
+                      static_cast<uint32_t>(row.value.size()), Entry::expiry_of(row.expires_at)};
     if (entry.end() > bytes_.size()) bytes_.resize(entry.end());
-    char* value = std::copy(row.key.begin(), row.key.end(), bytes_.data() + offset);
+    char* value = std::copy(row.key.begin(), row.key.end(), start() + offset);
     std::copy(row.value.begin(), row.value.end(), value);
     entries_.push_back(entry);
   }
@@ -93,16 +97,28 @@ class Rows {
   friend struct RowUnpacker;
 
   struct Entry {
+    static constexpr int64_t kPermanent = INT64_MIN;
+
     size_t offset;
     uint32_t key_size;
     uint32_t value_size;
-    std::optional<WallTime> expires_at;
+    int64_t expiry_ms;
 
     size_t end() const { return offset + key_size + value_size; }
+    static int64_t expiry_of(std::optional<WallTime> time) {
+      return time ? std::max<int64_t>(time->time_since_epoch().count(), kPermanent + 1) : kPermanent;
+    }
+  };
+  // A vector of these grows without being filled with zeros.
+  struct Byte {
+    Byte() {}  // NOLINT(modernize-use-equals-default)
+    unsigned char value;
   };
 
+  char* start() { return reinterpret_cast<char*>(bytes_.data()); }
+
   // Each row's key and then its value, followed by room for more.
-  std::vector<char> bytes_;
+  std::vector<Byte> bytes_;
   std::vector<Entry> entries_;
 };
 

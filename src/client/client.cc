@@ -11,6 +11,7 @@ namespace roamtree {
 using client::Engine;
 using client::Setup;
 using client::Until;
+using enum client::Locks;
 
 Client::Client(ClientOptions options) : impl_(std::make_unique<Impl>(Setup(std::move(options)))) {}
 Client::~Client() = default;
@@ -87,20 +88,20 @@ Explanation Client::explain_get(std::string key, ReadOptions options) {
 Result Client::ping(Timeout timeout) { return impl_->await(&Engine::ping, timeout); }
 
 void Client::get(std::string key, ReadOptions options, Callback done) {
-  impl_->post(std::move(done), &Engine::get, std::move(key), options);
+  impl_->post<kOnlyTheAllocator>(std::move(done), &Engine::get, std::move(key), options);
 }
 
 void Client::insert(std::string key, std::string value, WriteOptions options, Callback done) {
-  impl_->post(std::move(done), &Engine::insert, std::move(key), std::move(value),
+  impl_->post<kOnlyTheAllocator>(std::move(done), &Engine::insert, std::move(key), std::move(value),
               std::move(options));
 }
 
 void Client::put(std::string key, std::string value, WriteOptions options, Callback done) {
-  impl_->post(std::move(done), &Engine::put, std::move(key), std::move(value), std::move(options));
+  impl_->post<kOnlyTheAllocator>(std::move(done), &Engine::put, std::move(key), std::move(value), std::move(options));
 }
 
 void Client::erase(std::string key, WriteOptions options, Callback done) {
-  impl_->post(std::move(done), &Engine::erase, std::move(key), std::move(options));
+  impl_->post<kOnlyTheAllocator>(std::move(done), &Engine::erase, std::move(key), std::move(options));
 }
 
 void Client::atomic(std::vector<AtomicStep> steps, AtomicOptions options, Callback done) {
@@ -116,7 +117,7 @@ void Client::touch(std::string key, Ttl ttl, TouchOptions options, Callback done
 }
 
 void Client::scan(ScanOptions options, Callback done) {
-  impl_->post(std::move(done), &Engine::scan, std::move(options));
+  impl_->post<kOnlyTheAllocator>(std::move(done), &Engine::scan, std::move(options));
 }
 
 void Client::load(std::vector<Row> rows, Timeout timeout, Callback done) {

@@ -48,9 +48,13 @@ class Client::Impl {
     return own != nullptr ? own->await<Answer>(method, std::move(arguments)...) : refusal<Answer>();
   }
 
-  template <typename Answer, typename Method, typename... Arguments>
-  void post(std::function<void(Answer)> done, Method method, Arguments... arguments) {
-    if (Runner* own = runner()) return own->post(std::move(done), method, std::move(arguments)...);
+  template <client::Locks kLocks = client::Locks::kAny, typename Answer, typename Method,
+            typename... Arguments>
+  void post(std::function<void(Answer)>&& done, Method method, Arguments&&... arguments) {
+    if (Runner* own = runner()) {
+      return own->post<Answer, kLocks>(std::move(done), method,
+                                       std::forward<Arguments>(arguments)...);
+    }
     Answer answer = refusal<Answer>();
     // A callback would repeat a call that was refused, and so for ever.
     if (is_running_in_order()) {

@@ -74,6 +74,7 @@ void FlatCalls::resume_attempt(PendingCall& pending, const Section& section,
   pending.attempt_timeout = section.attempt_timeout;
   engine_.pending_calls_.set_timer(
       pending, std::min(section.to.at + section.attempt_timeout, pending.deadline));
+  if (section.checked != nullptr) return;
   pending.sent_to = section.to;
   pending.sent_to->is_write = call.is_write();
   if (!call.is_write()) return;
@@ -126,6 +127,34 @@ bool FlatCalls::take_answers(std::string_view fields) {
   return are_whole;
 }
 
+void FlatCalls::read_mirrors(walk::CheckedRead& checked) {
+  Section& section = *static_cast<Section*>(checked.flat_reads);
+  walk::Walker& walker = engine_.walker_;
+  const net::AnswerHeader header{.era = engine_.transport_.era()};
+  const net::Idle idle;
+  Run run;
+  net::FlatCall read;
+  net::FlatAnswer answer;
+  for (net::CallReader reader(section.calls.bytes); reader.next(read);) {
+    FlatSlot* slot = engine_.pending_calls_.find_flat(read.call);
+    if (slot != nullptr && checked.status != pb::Reply::UNAVAILABLE &&
+        walker.mirror_reader().answer(checked, read, answer)) {
+      take_answer(header, answer, run);
+      continue;
+    }
+    RT_REACHED("client: a flat read that had waited for checks went on as a continuation");
+    const net::Busy busy;
+    if (slot != nullptr) inflate(*slot);
+    walk::inflate({.header = section.calls.header}, read, checked.continuation);
+    checked.continuation.clear_path();
+    checked.continuation.clear_demand();
+    walker.run_checked(checked);
+    checked.continuation.Clear();
+  }
+  settle(run);
+  sections_.note_ended(section, 1);
+}
+
 void FlatCalls::take_answer(const net::AnswerHeader& header, const net::FlatAnswer& answer,
                             Run& run) {
   FlatSlot* slot = engine_.pending_calls_.find_flat(answer.call);
@@ -174,7 +203,7 @@ void FlatCalls::settle(Run& run) {
   const uint32_t reads = counts[raw(walk::Heading::kLookup)] + counts[raw(walk::Heading::kScan)];
   PendingCall::Destination to = section->to;
   for (const auto& [is_write, count] : {std::pair(false, reads), std::pair(true, writes)}) {
-    if (count == 0) continue;
+    if (count == 0 || section->checked != nullptr) continue;
     to.is_write = is_write;
     const bool is_marked = engine_.note_answer(to, to.at, pb::Reply::DONE) || is_congested;
     engine_.windows_.leave_answered({to.group, is_write}, to.at, is_marked, engine_.heard_at_,

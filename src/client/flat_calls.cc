@@ -139,11 +139,11 @@ void FlatCalls::launch(size_t bytes) {
     if (slot != nullptr) inflate(*slot);
     engine_.launching_.push_back(pending_calls.serial_of(call.call));
   }
-  for (const GroupId group : groups_) {
-    if (Section* section = filling_[group]) post(*section);
-    filling_.erase(group);
+  for (Section* section : filling_) {
+    if (section != nullptr) post(*section);
   }
-  groups_.clear();
+  filling_.clear();
+  places_.erase(places_.begin(), places_.end());
   engine_.clock_.end_batch();
 
   unlaunched_.erase(0, bytes);
@@ -158,15 +158,15 @@ bool FlatCalls::launch(FlatSlot& slot, FlatCall& call, std::string_view bytes, I
   if (slot.timeout <= 0ns || engine_.abandoned_writes_.may_hold_up(call)) return false;
   const std::optional<routing::Owner> owner = engine_.walker_.routes().find(call.position());
   if (!owner) return false;
-  const Policy policy = engine_.settings_.options.policy;
-  if (may_fetch_ && !call.is_write() &&
-      !engine_.walker_.mirror_reader().chooses_to_ship(policy, call.position())) {
-    return false;
-  }
-  Section* section = section_for(*owner, slot.timeout, now);
+  Section* section = may_fetch_ && !call.is_write()
+                         ? section_in_mirrors(call, *owner, slot.timeout, now)
+                         : nullptr;
   RequestId made_id;
-  if (section == nullptr || !has_room(*section, call)) return false;
-  if (call.is_write() && !identify(*section, slot, call, made_id)) return false;
+  if (section == nullptr) {
+    section = section_for(*owner, walk::Move::kShip, slot.timeout, now);
+    if (section == nullptr || !has_room(*section, call)) return false;
+    if (call.is_write() && !identify(*section, slot, call, made_id)) return false;
+  }
 
   OutgoingCalls& calls = section->calls;
   call.call = slot.on_wire = PendingCall::first_on_wire(slot.on_wire, section->drawn);
@@ -178,13 +178,24 @@ bool FlatCalls::launch(FlatSlot& slot, FlatCall& call, std::string_view bytes, I
   return true;
 }
 
-Section* FlatCalls::section_for(routing::Owner owner, Duration timeout, Instant now) {
-  const auto [entry, is_new] = filling_.try_emplace(owner.group);
-  Section*& section = entry->second;
-  if (is_new) {
-    groups_.push_back(owner.group);
-    section = open_section(owner.group, now);
-  }
+// Fetch or ship. Returns null if the read is to be shipped.
+Section* FlatCalls::section_in_mirrors(const FlatCall& read, routing::Owner owner, Duration timeout,
+                                       Instant now) {
+  walk::Walker& walker = engine_.walker_;
+  const Policy policy = engine_.settings_.options.policy;
+  walk::MirrorReader::Needs needs;
+  const walk::Move move = walker.mirror_reader().plan(policy, read, owner.group, needs);
+  if (move == walk::Move::kShip) return nullptr;
+  Section* section = section_for(owner, move, timeout, now);
+  const uint32_t timeout_ms = stated_ms(section->most_patience);
+  return walker.checks().join(*section->checked, needs, policy, timeout_ms) ? section : nullptr;
+}
+
+Section* FlatCalls::section_for(routing::Owner owner, walk::Move move, Duration timeout,
+                                Instant now) {
+  const auto [place, is_new] = places_.try_emplace({owner.group, move}, filling_.size());
+  if (is_new) filling_.push_back(open_section(owner.group, move, now));
+  Section*& section = filling_[place->second];
   while (section != nullptr) {
     const Duration patience = std::min(timeout, section->attempt_timeout);
     const Duration least = std::min(section->least_patience, patience);
@@ -196,37 +207,43 @@ Section* FlatCalls::section_for(routing::Owner owner, Duration timeout, Instant 
       break;
     }
     post(*section);
-    section = open_section(owner.group, now);
+    section = open_section(owner.group, move, now);
   }
   return section;
 }
 
-Section* FlatCalls::open_section(GroupId group, Instant now) {
-  const std::optional<walk::Shipper::UsualWay> way = engine_.walker_.shipper().usual_way_to(group);
-  if (!way) return nullptr;
-  net::Transport& transport = engine_.transport_;
-  const bool is_relayed = way->server != way->home;
+Section* FlatCalls::open_section(GroupId group, walk::Move move, Instant now) {
+  std::optional<walk::Shipper::UsualWay> way;
+  if (move == walk::Move::kShip) {
+    way = engine_.walker_.shipper().usual_way_to(group);
+    if (!way) return nullptr;
+  }
   Section& section = sections_.add();
-  // The launch holds it open until it is posted.
+  // It counts as open until it is posted, or until its checks have ended.
   section.open = 1;
-  section.to = {.group = group,
-                .server = way->server,
-                .link = transport.connect(way->server),
-                .at = now,
-                .is_relay = is_relayed,
-                .home = way->home};
-  section.attempt_timeout =
-      engine_.settings_.attempt_timeout + walk::time_between_servers(transport, way->server);
+  section.to = {.group = group, .at = now};
+  section.attempt_timeout = engine_.settings_.attempt_timeout;
   section.drawn = engine_.drawn_;
-  section.calls.server = way->server;
-  section.calls.header = {.peer = is_relayed ? way->home : kNobody,
-                          .epoch = UINT64_MAX,
+  section.calls.header = {.epoch = UINT64_MAX,
                           .group = group,
-                          .way = is_relayed ? CallHeader::Way::kToRelay : CallHeader::Way::kDirect,
                           .policy = static_cast<uint8_t>(engine_.settings_.options.policy)};
   section.least_patience = Duration::max();
   section.most_patience = {};
   section.room = {};
+  section.checked = way ? nullptr : &engine_.walker_.checks().begin_read();
+  if (!way) {
+    section.checked->flat_reads = &section;
+    return &section;
+  }
+  section.to.server = section.calls.server = way->server;
+  section.to.link = engine_.transport_.connect(way->server);
+  section.to.home = way->home;
+  section.to.is_relay = way->server != way->home;
+  section.attempt_timeout += walk::time_between_servers(engine_.transport_, way->server);
+  if (section.to.is_relay) {
+    section.calls.header.way = CallHeader::Way::kToRelay;
+    section.calls.header.peer = way->home;
+  }
   return &section;
 }
 
@@ -282,14 +299,20 @@ bool FlatCalls::identify(Section& section, const FlatSlot& slot, FlatCall& call,
 void FlatCalls::post(Section& section) {
   OutgoingCalls& calls = section.calls;
   if (!calls.bytes.empty()) {
+    calls.header.timeout_ms = stated_ms(section.least_patience);
+    sections_.set_timer(section, section.to.at + section.least_patience);
+  }
+  if (section.checked != nullptr) {
+    calls.reads = 0;
+    return engine_.walker_.checks().end_joining(*section.checked);
+  }
+  if (!calls.bytes.empty()) {
     for (const bool is_write : {false, true}) {
       const uint32_t count = calls.count_of(is_write);
       if (count == 0) continue;
       const uint32_t demand = engine_.windows_.enter_new({section.to.group, is_write}, count);
       calls.header.demand = sum_of_demands(calls.header.demand, demand);
     }
-    calls.header.timeout_ms = stated_ms(section.least_patience);
-    sections_.set_timer(section, section.to.at + section.least_patience);
     engine_.walker_.shipper().note_shipped(calls.server, calls.header, calls.reads, calls.writes);
     post(calls);
   }

@@ -5,6 +5,7 @@
 //  2. Launch. In the next turn each call is routed, put to the policy (walk/policy.h), named, and
 //     copied into its group's section (sections.h). The clock, the way to the home, the session,
 //     the windows and the timer are dealt with once for a section.
+//     The reads that a mirror is to answer are gathered likewise, and wait for checks as one.
 //  3. Finish. A flat answer that is a result goes straight to the callback. Windows and reports are
 //     told once for each run of answers to one section.
 //
@@ -29,6 +30,7 @@
 #include "client/sections.h"
 #include "net/answer_section.h"
 #include "routing/routes.h"
+#include "walk/policy.h"
 
 namespace roamtree::client {
 
@@ -56,6 +58,9 @@ class FlatCalls {
   // Takes the sections of answers among a packet's fields. False if one is malformed.
   bool take_answers(std::string_view fields);
 
+  // Runs the reads of a section whose checks have ended.
+  void read_mirrors(walk::CheckedRead& checked);
+
   // One that has yet to be launched is still launched in its turn.
   PendingCall& inflate(FlatSlot& slot);
   void inflate_if(absl::FunctionRef<bool(const PendingCall::Destination&)> is_concerned);
@@ -74,8 +79,10 @@ class FlatCalls {
   bool are_possible() const;
   FlatSlot* start(net::FlatCall call, Timeout timeout, Client::Callback& done);
   bool launch(FlatSlot& slot, net::FlatCall& call, std::string_view bytes, Instant now);
-  Section* section_for(routing::Owner owner, Duration timeout, Instant now);
-  Section* open_section(GroupId group, Instant now);
+  Section* section_in_mirrors(const net::FlatCall& read, routing::Owner owner, Duration timeout,
+                              Instant now);
+  Section* section_for(routing::Owner owner, walk::Move move, Duration timeout, Instant now);
+  Section* open_section(GroupId group, walk::Move move, Instant now);
   bool has_room(Section& section, const net::FlatCall& call);
   bool identify(Section& section, const FlatSlot& slot, net::FlatCall& call, RequestId& made_id);
   void post(Section& section);
@@ -93,12 +100,12 @@ class FlatCalls {
   Sections sections_;
   // The calls that have started since the last launch, with no names or IDs yet.
   std::string unlaunched_;
-  // During a launch, each group's latest section. Null if the group's calls must be objects.
-  absl::flat_hash_map<GroupId, Section*> filling_;
+  // During a launch, the latest section of each group and move, in the order in which those came.
+  // It is null if such calls must be objects.
+  std::vector<Section*> filling_;
+  absl::flat_hash_map<std::pair<GroupId, walk::Move>, uint32_t> places_;
   // Whether this launch puts its reads to the policy.
   bool may_fetch_ = false;
-  // The groups in `filling_`, in the order in which they came.
-  std::vector<GroupId> groups_;
   // The latest attempts of objects, which share a section while their headers agree.
   OutgoingCalls attempts_;
   // Reused, so that it allocates little.

@@ -19,7 +19,7 @@ std::string draw_packed_rows(Random& random) {
   std::string packed;
   tree::RowWriter writer(packed);
   std::string key;
-  for (size_t left = random.below(50); left > 0; left--) {
+  for (size_t left = random.below(150); left > 0; left--) {
     key = draw_bytes(key.substr(0, random.below(key.size() + 1)));
     writer.add({key, draw_bytes(std::string(random.chance(0.1) ? 300 : 0, 'v')),
                 random.chance(0.3) ? 1 + random.below(1 << 30) : tree::kNoExpiry});

@@ -30,6 +30,10 @@ struct Setup {
   net::LoopSettings loop;
 };
 
+// What a method of the engine may lock. A fork need not wait for one that only allocates, and that
+// saves two atomic instructions (net/fork_gate.h).
+enum class Locks { kAny, kOnlyTheAllocator };
+
 enum class Until { kDeadline, kReadyToSend };
 
 // Every answer is a Result, or holds one.
@@ -56,11 +60,11 @@ class Runner {
   void pass_on_contacts(Setup& setup) const { engine_.pass_on_contacts(setup.engine); }
 
   // Calls a method of the engine, on the engine's thread, with `done` as the last argument.
-  template <typename Answer, typename Method, typename... Arguments>
-  void post(std::function<void(Answer)> done, Method method, Arguments... arguments) {
+  template <typename Answer, Locks kLocks = Locks::kAny, typename Method, typename... Arguments>
+  void post(std::function<void(Answer)>&& done, Method method, Arguments&&... arguments) {
     if (own_thread_ && !is_in_callback()) {
       return loop_.post([this, method, label = GivingUp::label(),
-                         ... arguments = std::move(arguments), done = std::move(done)]() mutable {
+                         ... arguments = std::forward<Arguments>(arguments), done = std::move(done)]() mutable {
         engine_.label_next_call(label);
         std::invoke(method, engine_, std::move(arguments)..., std::move(done));
       });
@@ -68,9 +72,10 @@ class Runner {
     if constexpr (!std::is_same_v<Answer, ClientCounters>) {
       if (is_closing_) done = as_closed(std::move(done));
     }
-    const net::Busy busy;
+    std::optional<net::Busy> busy;
+    if (kLocks == Locks::kAny) busy.emplace();
     loop_.note_task();
-    std::invoke(method, engine_, std::move(arguments)..., std::move(done));
+    std::invoke(method, engine_, std::forward<Arguments>(arguments)..., std::move(done));
   }
 
   // Like `post`, but blocks, and returns the answer.

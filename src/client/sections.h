@@ -11,6 +11,7 @@
 
 #include "client/pending_calls.h"
 #include "net/section.h"
+#include "walk/environment.h"
 
 namespace roamtree::client {
 
@@ -31,6 +32,9 @@ struct OutgoingCalls {
 struct Section {
   // Its calls that are still flat.
   uint32_t open = 0;
+  // Set if it does not leave, and its reads wait for checks of the client's own mirrors instead.
+  // Then `to` has only a group and a time.
+  walk::CheckedRead* checked = nullptr;
   // Its `is_write` means nothing, since reads and writes share a section.
   PendingCall::Destination to;
   // When its calls become objects, which have timers of their own.

@@ -39,6 +39,21 @@ struct CheckSettings {
   size_t max_waiting_bytes = 10 << 20;
 };
 
+// One read, or several of a client's flat reads that arrived together and wait as one.
+struct CheckedRead {
+  pb::Continuation continuation;
+  // Set for flat reads. It is the client's record of them, and the continuation is then empty.
+  void* flat_reads = nullptr;
+  // Not DONE if one of its checks failed.
+  pb::Reply::Status status = pb::Reply::DONE;
+  // The number of the last check that had left when the read arrived.
+  uint64_t arrived_after = 0;
+  int checks_awaited = 0;
+  size_t bytes = 0;
+
+  bool may_use(const Range& range) const { return range.confirmed_by > arrived_after; }
+};
+
 class Checks {
  public:
   // A place that a read will touch.
@@ -50,22 +65,17 @@ class Checks {
     bool wants_leaf;
   };
 
-  struct Read {
-    pb::Continuation continuation;
-    // Not DONE if one of its checks failed.
-    pb::Reply::Status status = pb::Reply::DONE;
-    // The number of the last check that had left when the read arrived.
-    uint64_t arrived_after = 0;
-    int checks_awaited = 0;
-    size_t bytes = 0;
-
-    bool may_use(const Range& range) const { return range.confirmed_by > arrived_after; }
-  };
+  using Read = CheckedRead;
 
   Checks(const CheckSettings& settings, Ranges& ranges) : settings_(settings), ranges_(ranges) {}
 
   // Takes the continuation, unless too much is waiting already.
   bool join(pb::Continuation& read, std::span<const Need> needs);
+  // The same for flat reads, in three steps between which no check may leave. `join` returns false
+  // if the check has no room.
+  Read& begin_read();
+  bool join(Read& read, std::span<const Need> needs, Policy policy, uint32_t timeout_ms);
+  void end_joining(Read& read);
   // Asks for a leaf that no read is waiting for yet.
   void want(const Need& need, uint32_t timeout_ms);
 
@@ -109,9 +119,10 @@ class Checks {
     Instant silent_since = kNever;
   };
 
-  bool has_room_for(const Need& need);
-  Check& list(const Need& need);
-  Check* sent_check_to_join(const pb::Continuation& read, const Need& need);
+  Pipeline& pipeline_of(GroupId group);
+  static bool has_room_for(const Need& need, const Pipeline& pipeline);
+  Check& list(const Need& need, Pipeline& pipeline);
+  Check* sent_check_to_join(const Read& read, const Need& need);
   void describe(const Check& check, pb::Continuation& request);
   void end(uint64_t number, pb::Reply::Status status);
 

@@ -11,6 +11,8 @@
 
 namespace roamtree::walk {
 
+struct CheckedRead;
+
 // A client, as its walker sees it.
 class Caller {
  public:
@@ -21,6 +23,8 @@ class Caller {
   // Called after that. Returns true if the caller has sent the attempt itself, in a section.
   virtual bool post_flat(const pb::Continuation& /*attempt*/, PeerId /*server*/) { return false; }
   virtual void deliver(pb::Reply& reply) = 0;
+  // The checks that some of its flat reads have waited for have ended.
+  virtual void run_flat_reads(CheckedRead& /*checked*/) {}
   // Whether an earlier attempt of the same call has failed.
   virtual bool is_retry(uint64_t /*call*/) { return false; }
   virtual routing::Way way_of(uint64_t /*call*/) { return routing::Way::kUsualRelay; }

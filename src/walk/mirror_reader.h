@@ -10,14 +10,18 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/random.h"
+#include "net/answer_section.h"
 #include "routing/routes.h"
 #include "walk/checks.h"
 #include "walk/shipper.h"
+#include "walk/sweep.h"
 
 namespace roamtree::walk {
 
 class MirrorReader {
  public:
+  using Needs = absl::InlinedVector<Checks::Need, 4>;
+
   // A server's reader has no `caller`. A scan is sent `scan_window_bytes`, and then waits to be
   // asked for more.
   MirrorReader(uint32_t scan_window_bytes, Ranges& ranges, Checks& checks,
@@ -35,22 +39,27 @@ class MirrorReader {
 
   // Takes the continuation, unless the choice is to ship it.
   Choice take(pb::Continuation& read);
-  // The same choice for a flat read, which is counted if it is to be shipped. Otherwise it must be
+  // The same choice for a relay's flat read, which is counted if it is to be shipped. Otherwise it must be
   // inflated and given to `take`. Reads need not be put to this unless `may_fetch_any`.
   bool chooses_to_ship(Policy policy, Position at);
   bool may_fetch_any(Policy policy) const;
+  // The choice for a client's flat read. Unless it is to ship the read, the client must have that
+  // join the checks for `needs`.
+  Move plan(Policy policy, const net::FlatCall& read, GroupId group, Needs& needs);
+  // Answers one of those reads whole, or returns false. The answer is valid until the next.
+  bool answer(const Checks::Read& checked, const net::FlatCall& read, net::FlatAnswer& answer);
   // Returns false if the read must be shipped after all, from wherever it has got to.
   bool answer(Checks::Read& read);
   // Takes note of the offer in a reply, which may be on its way to another process.
   void take_offer(pb::Reply& reply);
 
  private:
-  using Needs = absl::InlinedVector<Checks::Need, 4>;
-
   Choice choose_at(Policy policy, Position at, GroupId group, Needs& needs,
                    const tree::Node*& leaf);
-  Choice plan_scan(const pb::Continuation& scan, const tree::Node* leaf, Needs& needs);
-  const tree::Node* confirmed_leaf(const Checks::Read& read);
+  Choice plan_scan(Policy policy, Sweep scan, size_t sent_bytes, const tree::Node* leaf,
+                   Needs& needs);
+  const tree::Node* confirmed_leaf(const Checks::Read& read, Position at);
+  net::HoldTimes times_of(uint64_t expiry_ms, Position at);
   bool fill_in(Checks::Read& read, const tree::Node* leaf, pb::Reply& reply);
   void offer_own_mirror(const pb::Continuation& read, pb::Reply& reply);
   void explain(pb::Continuation& read, pb::Step::Move move, Choice& choice);
@@ -67,6 +76,7 @@ class MirrorReader {
 
   // Reused, so that a client's answer to itself allocates little.
   pb::Reply own_reply_;
+  std::string own_rows_;
   std::string explanation_;
 };
 

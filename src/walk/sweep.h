@@ -40,6 +40,13 @@ struct Sweep {
     }
     return rows.count() - before;
   }
+
+  // Takes those rows, and moves past the leaf. Returns false if that ends the scan.
+  bool cross(const tree::Node& leaf, std::optional<size_t> index, tree::RowWriter& rows) {
+    const size_t taken = take_rows(leaf, index, rows);
+    at.key = edge_in(leaf);
+    return (limit == 0 || (limit -= taken) != 0) && at.key != bound;
+  }
 };
 
 }  // namespace roamtree::walk
