@@ -19,6 +19,8 @@ using net::FlatCall;
 const Bound kMostFlatCalls{"flat calls of a client", 64 << 10, /*least=*/0};
 // More than a busy client starts in a turn. A larger buffer is not kept.
 constexpr size_t kMostUnlaunchedBytesKept = 1 << 20;
+// A section's buffer has usually left the processor's cache since it was last filled.
+constexpr size_t kBytesPrefetched = 192;
 // A section states the shortest of its calls' timeouts, and the others may be this much longer.
 constexpr int kMostPatienceRatio = 2;
 
@@ -127,18 +129,11 @@ void FlatCalls::launch(size_t bytes) {
   flow::Timing timing(engine_.transport_.meter(), flow::Work::kForward, 0);
   engine_.clock_.begin_batch();
   const Instant now = engine_.clock_.now();
-  const bool is_possible = are_possible();
   may_fetch_ = engine_.settings_.walker.copies_leaves &&
                engine_.walker_.mirror_reader().may_fetch_any(engine_.settings_.options.policy);
   engine_.discovery_.keep_fresh();
-  FlatCall call;
-  for (net::CallReader reader(std::string_view(unlaunched_).substr(0, bytes)); reader.next(call);) {
-    timing.add_count(1);
-    FlatSlot* slot = pending_calls.find_unlaunched(call.call);
-    if (slot != nullptr && is_possible && launch(*slot, call, reader.last(), now)) continue;
-    if (slot != nullptr) inflate(*slot);
-    engine_.launching_.push_back(pending_calls.serial_of(call.call));
-  }
+  net::CallReader reader(std::string_view(unlaunched_).substr(0, bytes));
+  while (!reader.rest().empty()) timing.add_count(launch_next(reader, now));
   for (Section* section : filling_) {
     if (section != nullptr) post(*section);
   }
@@ -147,23 +142,46 @@ void FlatCalls::launch(size_t bytes) {
   engine_.clock_.end_batch();
 
   unlaunched_.erase(0, bytes);
-  for (net::CallReader reader(unlaunched_); reader.next(call);) {
+  FlatCall call;
+  for (net::CallReader later(unlaunched_); later.next(call);) {
     if (FlatSlot* slot = pending_calls.find_unlaunched(call.call)) slot->offset -= bytes;
   }
   if (unlaunched_.capacity() > kMostUnlaunchedBytesKept) unlaunched_.shrink_to_fit();
 }
 
+// Launches as many calls as can be routed at once, and returns their number.
+size_t FlatCalls::launch_next(net::CallReader& reader, Instant now) {
+  std::array<Position, routing::Routes::kMostFoundAtOnce> places;
+  net::CallReader ahead = reader;
+  FlatCall call;
+  size_t count = 0;
+  while (count < places.size() && ahead.next(call)) places[count++] = call.position();
+  routing::Routes::Owners owners;
+  engine_.walker_.routes().find_all(std::span(places).first(count), owners);
+
+  PendingCalls& pending_calls = engine_.pending_calls_;
+  const bool is_possible = are_possible();
+  for (const std::optional<routing::Owner>& owner : std::span(owners).first(count)) {
+    RT_CHECK(reader.next(call));
+    if (FlatSlot* slot = pending_calls.find_unlaunched(call.call)) {
+      if (is_possible && owner && launch(*slot, call, reader.last(), *owner, now)) continue;
+      inflate(*slot);
+    }
+    engine_.launching_.push_back(pending_calls.serial_of(call.call));
+  }
+  return count;
+}
+
 // Returns false if the call must wait, or cannot go the usual way.
-bool FlatCalls::launch(FlatSlot& slot, FlatCall& call, std::string_view bytes, Instant now) {
+bool FlatCalls::launch(FlatSlot& slot, FlatCall& call, std::string_view bytes,
+ const routing::Owner& owner, Instant now) {
   if (slot.timeout <= 0ns || engine_.abandoned_writes_.may_hold_up(call)) return false;
-  const std::optional<routing::Owner> owner = engine_.walker_.routes().find(call.position());
-  if (!owner) return false;
   Section* section = may_fetch_ && !call.is_write()
-                         ? section_in_mirrors(call, *owner, slot.timeout, now)
+                         ? section_in_mirrors(call, owner, slot.timeout, now)
                          : nullptr;
   RequestId made_id;
   if (section == nullptr) {
-    section = section_for(*owner, walk::Move::kShip, slot.timeout, now);
+    section = section_for(owner, walk::Move::kShip, slot.timeout, now);
     if (section == nullptr || !has_room(*section, call)) return false;
     if (call.is_write() && !identify(*section, slot, call, made_id)) return false;
   }
@@ -173,6 +191,7 @@ bool FlatCalls::launch(FlatSlot& slot, FlatCall& call, std::string_view bytes, I
   slot.section = section;
   slot.offset = calls.bytes.size();
   net::append_renamed(calls.bytes, bytes, call);
+  __builtin_prefetch(calls.bytes.data() + calls.bytes.size() + kBytesPrefetched, 1);
   calls.count_of(call.is_write())++;
   section->open++;
   return true;

@@ -78,7 +78,9 @@ class FlatCalls {
 
   bool are_possible() const;
   FlatSlot* start(net::FlatCall call, Timeout timeout, Client::Callback& done);
-  bool launch(FlatSlot& slot, net::FlatCall& call, std::string_view bytes, Instant now);
+  size_t launch_next(net::CallReader& reader, Instant now);
+  bool launch(FlatSlot& slot, net::FlatCall& call, std::string_view bytes,
+              const routing::Owner& owner, Instant now);
   Section* section_in_mirrors(const net::FlatCall& read, routing::Owner owner, Duration timeout,
                               Instant now);
   Section* section_for(routing::Owner owner, walk::Move move, Duration timeout, Instant now);

@@ -20,11 +20,34 @@ constexpr size_t kRowsPerRun = 64;
 // are copied whatever the true number is.
 constexpr size_t kShortBytes = 32;
 
-[[gnu::always_inline]] inline void copy_short(char* to, const char* from) {
-  std::array<char, kShortBytes> bytes;
-  std::memcpy(bytes.data(), from, kShortBytes);
-  std::memcpy(to, bytes.data(), kShortBytes);
-}
+// The first kShortBytes of the latest row. They are kept in registers, because a processor cannot
+// read back quickly what it has just written in several pieces.
+class RowStart {
+ public:
+  void load(const char* row) {
+    low_ = tree::load<Bytes>(row);
+    high_ = tree::load<Bytes>(row + sizeof low_);
+  }
+
+  // Keeps `shared` bytes, and takes the rest from the same places after `from`.
+  void replace(size_t shared, const char* from) {
+    constexpr Bytes kPlaces = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+    const auto kept = static_cast<int8_t>(shared);
+    low_ = kPlaces < kept ? low_ : tree::load<Bytes>(from);
+    high_ = kPlaces + int8_t{sizeof low_} < kept ? high_ : tree::load<Bytes>(from + sizeof low_);
+  }
+
+  void store(char* to) const {
+    std::memcpy(to, &low_, sizeof low_);
+    std::memcpy(to + sizeof low_, &high_, sizeof high_);
+  }
+
+ private:
+  using Bytes [[gnu::vector_size(kShortBytes / 2)]] = int8_t;
+
+  Bytes low_{};
+  Bytes high_{};
+};
 
 // Most of what a long scan costs is touching new memory, and each move to a larger buffer touches
 // all of it again. Room that is only reserved costs nothing, so the buffer grows in long steps.
@@ -47,6 +70,7 @@ void RowUnpacker::append(std::string_view packed, size_t most, Rows& rows) {
   size_t room = rows.bytes_.size();
   std::array<Rows::Entry, kRowsPerRun> run;
   size_t count = 0;
+  RowStart start;
   tree::PackedRowReader reader(packed);
   for (tree::PackedRowReader::Packed row; most > 0 && reader.next(row); most--) {
     const std::string_view tail = row.suffix_and_value;
@@ -61,12 +85,15 @@ void RowUnpacker::append(std::string_view packed, size_t most, Rows& rows) {
       grow(rows.bytes_, room);
       bytes = rows.start();
     }
-    if (std::max<size_t>(row.shared, tail.size()) <= kShortBytes && unread >= kShortBytes) {
-      copy_short(bytes + offset, bytes + previous);
-      copy_short(bytes + offset + row.shared, tail.data());
+    if (std::max<size_t>(row.shared, tail.size()) <= kShortBytes && unread >= kShortBytes &&
+        row.shared + unread <= packed.size()) {
+      start.replace(row.shared, tail.data() - row.shared);
+      start.store(bytes + offset);
+      std::memcpy(bytes + offset + row.shared, tail.data(), kShortBytes);
     } else {
       std::memcpy(bytes + offset, bytes + previous, row.shared);
       std::memcpy(bytes + offset + row.shared, tail.data(), tail.size());
+      start.load(bytes + offset);
     }
     run[count++] = {offset, static_cast<uint32_t>(key_size), static_cast<uint32_t>(value_size),
                     Rows::Entry::expiry_of(client::expires_at(row.expiry))};

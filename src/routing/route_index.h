@@ -12,6 +12,7 @@
 #include <algorithm>
 #include <array>
 #include <optional>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -41,16 +42,37 @@ class RouteIndex {
 
   // What holds at `key` and just before it. Empty if nothing does, or if the index cannot tell.
   std::optional<Value> find(std::string_view key) const {
-    if (key.empty() || (!prefix_.empty() && !key.starts_with(prefix_))) return std::nullopt;
-    if (heads_.empty()) return values_.front();
-    const absl::uint128 head = head_of(key);
-    // A binary search without branches, which would be mispredicted.
-    size_t at = 0;
-    for (size_t left = heads_.size(); left > 1; left -= left / 2) {
-      at += left / 2 * static_cast<size_t>(heads_[at + left / 2] <= head);
+    std::optional<Value> value;
+    find_all<1>({&key, 1}, &value);
+    return value;
+  }
+
+  // The same for up to kMost keys. Their searches go in step, so that they wait for memory together.
+  template <size_t kMost>
+  void find_all(std::span<const std::string_view> keys, std::optional<Value>* values) const {
+    std::array<absl::uint128, kMost> heads;
+    std::array<size_t, kMost> places{};
+    std::array<bool, kMost> has_head;
+    const size_t count = std::min(keys.size(), kMost);
+    for (size_t each = 0; each < count; each++) {
+      has_head[each] = !keys[each].empty() && (prefix_.empty() || keys[each].starts_with(prefix_));
+      heads[each] = has_head[each] ? head_of(keys[each]) : 0;
     }
-    if (heads_[at] == head) return std::nullopt;
-    return values_[at + static_cast<size_t>(heads_[at] < head)];
+    // A binary search without branches, which would be mispredicted.
+    for (size_t left = heads_.size(); left > 1; left -= left / 2) {
+      for (size_t each = 0; each < count; each++) {
+        size_t& at = places[each];
+        at += left / 2 * static_cast<size_t>(heads_[at + left / 2] <= heads[each]);
+      }
+    }
+    for (size_t each = 0; each < count && !heads_.empty(); each++) {
+      has_head[each] &= heads_[places[each]] != heads[each];
+      places[each] += static_cast<size_t>(heads_[places[each]] < heads[each]);
+    }
+    for (size_t each = 0; each < count; each++) {
+      values[each] = values_[places[each]];
+      if (!has_head[each]) values[each].reset();
+    }
   }
 
   // Makes `value` hold from `low` up to `high`. Returns false, with nothing changed, if the index

@@ -28,7 +28,7 @@ class OwnCpu {
 
  private:
   // A prime, so that the sample does not fall into step with the work.
-  static constexpr uint64_t kOneIn = 251;
+  static constexpr uint64_t kOneIn = 1021;
 
   static Duration read() {
     timespec time;
