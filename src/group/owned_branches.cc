@@ -3,6 +3,7 @@
 #include "base/era.h"
 #include "base/intervals.h"
 #include "base/probes.h"
+#include "tree/locate.h"
 
 namespace roamtree::group {
 namespace {
@@ -31,6 +32,11 @@ OwnedBranches::Map& OwnedBranches::change_map() {
 
 const OwnedBranch* OwnedBranches::find(Position at) const {
   return index_.find(by_low_, at, high_of);
+}
+
+void OwnedBranches::find_all(std::span<const Position> positions, const OwnedBranch** found) const {
+  index_.find_all<tree::kMostDescents>(by_low_, positions, found,
+                                       [](const OwnedBranch& owned) { return high_of(owned); });
 }
 
 OwnedBranch* OwnedBranches::find(Position at) {

@@ -46,6 +46,8 @@ class OwnedBranches {
   // The branch that covers `at`, or null. The pointer is valid until the next change.
   const OwnedBranch* find(Position at) const;
   OwnedBranch* find(Position at);
+  // The same for up to tree::kMostDescents positions at once.
+  void find_all(std::span<const Position> positions, const OwnedBranch** found) const;
   // The branch that holds the key, unless that is sealed.
   const OwnedBranch* find_served(std::string_view key) const;
   OwnedBranch* find_served(std::string_view key);

@@ -65,35 +65,50 @@ void BatchRunner::run(std::span<const ArrivedCalls> batch, Instant now) {
 void BatchRunner::add(const ArrivedCalls& from, std::string_view bytes) {
   const net::FlatCall& flat = reads_.calls[reads_.count].flat;
   const bool is_write = flat.is_write();
-  const Position at = flat.position();
-  const group::OwnedBranch* owned = parts_.leadership.group().owned_branches().find(at);
-  if (!(is_write ? open_.to_writes : open_.to_reads) || owned == nullptr || owned->sealed_for ||
-      (!open_.to_all_keys && parts_.gates.is_being_moved(at)) ||
-      kMostFlatInARow.is_reached_by(flat_in_a_row_++)) [[unlikely]] {
-    flat_in_a_row_ = 0;
-    return to_inflate_.push_back({&from, bytes});
-  }
   Descents& next = is_write ? writes_ : reads_;
   Call& call = next.calls[next.count];
   if (is_write) call.flat = flat;
   call.bytes = bytes;
   call.from = &from;
-  call.owned = owned;
-  next.descents[next.count] = {.source = at.before ? nullptr : &parts_.leadership.nodes(),
-                               .root = owned->branch.root,
-                               .key = flat.key,
-                               .rows = flat.is_scan() ? std::max<size_t>(flat.limit, 1) : 1};
   if (++next.count < tree::kMostDescents) return;
   is_write ? run_writes() : run_reads();
+}
+
+void BatchRunner::locate(Descents& next, size_t count, bool is_open) {
+  std::array<Position, tree::kMostDescents> positions;
+  std::array<const group::OwnedBranch*, tree::kMostDescents> branches;
+  for (size_t index = 0; index < count; index++)
+    positions[index] = next.calls[index].flat.position();
+  parts_.leadership.group().owned_branches().find_all({positions.data(), count}, branches.data());
+  for (size_t index = 0; index < count; index++) {
+    Call& call = next.calls[index];
+    const Position at = positions[index];
+    call.owned = branches[index];
+    if (!is_open || call.owned == nullptr || call.owned->sealed_for ||
+        (!open_.to_all_keys && parts_.gates.is_being_moved(at)) ||
+        kMostFlatInARow.is_reached_by(flat_in_a_row_++)) [[unlikely]] {
+      flat_in_a_row_ = 0;
+      call.owned = nullptr;
+      next.descents[index] = {};
+      to_inflate_.push_back({call.from, call.bytes});
+      continue;
+    }
+    next.descents[index] = {.source = at.before ? nullptr : &parts_.leadership.nodes(),
+                            .root = call.owned->branch.root,
+                            .key = at.key,
+                            .rows = call.flat.is_scan() ? std::max<size_t>(call.flat.limit, 1) : 1};
+  }
+  tree::locate(std::span(next.descents).first(count));
 }
 
 void BatchRunner::run_reads() {
   const size_t count = std::exchange(reads_.count, 0);
   if (count == 0) return;
   flow::Timing timing(parts_.transport.meter(), flow::Work::kRead, 0);
-  tree::locate(std::span(reads_.descents).first(count));
+  locate(reads_, count, open_.to_reads);
   for (size_t index = 0; index < count; index++) {
     const Call& call = reads_.calls[index];
+    if (call.owned == nullptr) continue;
     const Progress progress = read(call, place_of(call, reads_.descents[index].place));
     if (progress == Progress::kDone) [[likely]] {
       timing.add_count(1);
@@ -107,9 +122,10 @@ void BatchRunner::run_writes() {
   const size_t count = std::exchange(writes_.count, 0);
   if (count == 0) return;
   flow::Timing timing(parts_.transport.meter(), flow::Work::kWrite, 0);
-  tree::locate(std::span(writes_.descents).first(count));
+  locate(writes_, count, open_.to_writes);
   for (size_t index = 0; index < count; index++) {
     const Call& call = writes_.calls[index];
+    if (call.owned == nullptr) continue;
     const Progress progress = write(call, place_of(call, writes_.descents[index].place));
     if (progress != Progress::kDone) put_off(call, progress);
     if (progress == Progress::kDone || progress == Progress::kNeedsContinuation)

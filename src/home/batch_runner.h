@@ -60,6 +60,7 @@ class BatchRunner {
     net::FlatCall flat;
     std::string_view bytes;
     const ArrivedCalls* from = nullptr;
+    // Null unless the gates let it pass, and the group serves its key.
     const group::OwnedBranch* owned = nullptr;
   };
   // Calls whose places will be found together.
@@ -77,6 +78,7 @@ class BatchRunner {
 
   // The call has been read into the next place for a read.
   void add(const ArrivedCalls& from, std::string_view bytes);
+  void locate(Descents& next, size_t count, bool is_open);
   void run_reads();
   void run_writes();
   tree::Place place_of(const Call& call, tree::Place located) const;

@@ -3,7 +3,9 @@
 // is made after as many searches as the map has entries.
 #pragma once
 
+#include <array>
 #include <optional>
+#include <span>
 
 #include "base/intervals.h"
 #include "routing/route_index.h"
@@ -32,19 +34,38 @@ class IntervalIndex {
   // The value whose interval holds `at`, or null.
   const Value* find(const Map& map, Position at, auto high_of) {
     if (!flat_ && ++searches_without_ > map.size()) make(map);
-    if (const auto value = flat_ ? flat_->find(at.key) : std::nullopt) {
-      return *value != nullptr && is_up_to(at, high_of(**value)) ? *value : nullptr;
+    return settle(map, at, flat_ ? flat_->find(at.key) : std::nullopt, high_of);
+  }
+
+  // The same for up to kMost positions, which is quicker than one by one.
+  template <size_t kMost>
+  void find_all(const Map& map, std::span<const Position> positions, const Value** values,
+                auto high_of) {
+    if (!flat_ && (searches_without_ += positions.size()) > map.size()) make(map);
+    std::array<std::optional<const Value*>, kMost> candidates;
+    if (flat_) {
+      std::array<std::string_view, kMost> keys;
+      std::ranges::transform(positions, keys.begin(), &Position::key);
+      flat_->template find_all<kMost>({keys.data(), positions.size()}, candidates.data());
     }
-    const auto found = find_interval(map, at, high_of);
-    return found == map.end() ? nullptr : &found->second;
+    for (size_t each = 0; each < positions.size(); each++) {
+      values[each] = settle(map, positions[each], candidates[each], high_of);
+    }
   }
 
  private:
   using Flat = RouteIndex<const Value*>;
 
-  // The key is not empty.
-  static bool is_up_to(Position at, std::string_view high) {
-    return at.before ? at.within({}, high) : is_below(at.key, high);
+  // `candidate` is what the flat index has said, if anything.
+  static const Value* settle(const Map& map, Position at, std::optional<const Value*> candidate,
+                             auto high_of) {
+    if (!candidate) {
+      const auto found = find_interval(map, at, high_of);
+      return found == map.end() ? nullptr : &found->second;
+    }
+    if (*candidate == nullptr) return nullptr;
+    const std::string_view high = high_of(**candidate);
+    return (at.before ? at.within({}, high) : is_below(at.key, high)) ? *candidate : nullptr;
   }
 
   void make(const Map& map) {
