@@ -4,7 +4,6 @@
 #include <set>
 #include <vector>
 
-#include "base/features.h"
 #include "base/probes.h"
 
 namespace roamtree::balance {
@@ -12,7 +11,6 @@ namespace roamtree::balance {
 // Those go that would need the most copies: first the groups of draining servers, and then those
 // whose replica sets are the rarest.
 void mark_surplus_groups(pb::Directory& directory, size_t groups_per_server) {
-  if (directory.feature_level() < raw(kRetiredGroups)) return;
   std::set<uint64_t> draining;
   for (const pb::Directory::Server& server : directory.servers()) {
     if (server.draining()) draining.insert(raw(server_id(server.address())));
@@ -50,7 +48,7 @@ void Retirement::plan(pb::Directory& next) {
   for (pb::Directory::Group& group : groups) {
     if (is_closed(group)) group.set_retiring(true);
   }
-  mark_surplus_groups(next, settings_.groups_per_server);
+  if (settings_.retires_surplus_groups) mark_surplus_groups(next, settings_.groups_per_server);
 
   std::map<GroupId, Progress> before = std::exchange(retiring_, {});
   for (auto group = groups.begin(); group != groups.end();) {
