@@ -17,13 +17,20 @@ const Bound kBytesBetweenLooks{"bytes of flat answers in a run", 16 << 10, /*lea
 // The calls of a queue are run in batches of this size, with a look at the clock after each.
 const Bound kMostReleased{"waiting flat calls in a batch", 256, /*least=*/1};
 // An offer needs a reply of its own, which costs as much as ten flat answers. So a batch makes one,
-// and then one for this many reads.
+// and then passes over this many reads before it looks for the next.
 constexpr size_t kReadsPerOffer = 128;
 // A call waits for a node as it is for one part in this many of its time. It is then inflated, and
 // is rejected in time if it must be (wait_queue.h).
 constexpr int kColdWaitDivisor = 8;
 // How often a home whose calls wait for a majority looks whether it is still followed.
 constexpr Duration kFollowedCheckInterval = 10ms;
+
+// A guess, for a scan that has only a bound.
+size_t rows_of(const net::FlatCall& call) {
+  constexpr size_t kUsualRows = 16;
+  if (!call.is_scan()) return 1;
+  return call.limit != 0 ? call.limit : kUsualRows;
+}
 
 pb::Continuation inflated(const ArrivedCalls& from, std::string_view bytes, Instant now) {
   pb::Continuation continuation;
@@ -96,7 +103,7 @@ void BatchRunner::locate(Descents& next, size_t count, bool is_open) {
     next.descents[index] = {.source = at.before ? nullptr : &parts_.leadership.nodes(),
                             .root = call.owned->branch.root,
                             .key = at.key,
-                            .rows = call.flat.is_scan() ? std::max<size_t>(call.flat.limit, 1) : 1};
+                            .rows = rows_of(call.flat)};
   }
   tree::locate(std::span(next.descents).first(count));
 }
@@ -147,6 +154,7 @@ tree::Place BatchRunner::place_of(const Call& call, tree::Place located) const {
 Progress BatchRunner::read(const Call& call, tree::Place place) {
   if (place.leaf == nullptr) return Progress::kNeedsNode;
   const net::CallSection& section = call.from->section;
+  if (open_.confirms_all && !is_confirmed(*call.from)) return Progress::kNeedsTime;
   if (!call.from->is_confirmed && is_due_offer(section, *place.leaf)) return Progress::kNeedsOffer;
   net::AnswerWriter* answers = nullptr;
   if (is_confirmed(*call.from)) {
@@ -167,8 +175,8 @@ Progress BatchRunner::read(const Call& call, tree::Place place) {
 bool BatchRunner::is_due_offer(const net::CallSection& section, const tree::Node& leaf) {
   const auto policy = static_cast<Policy>(section.header.policy);
   const PeerId holder = policy == Policy::kRepeat ? section.caller() : section.sender;
-  const bool may_offer = reads_since_offer_++ >= kReadsPerOffer || policy == Policy::kRepeat;
-  if (!parts_.mirror_service.repeats(policy, holder, leaf) || !may_offer ||
+  if (reads_since_offer_++ < kReadsPerOffer && policy != Policy::kRepeat) return false;
+  if (!parts_.mirror_service.repeats(policy, holder, leaf) ||
       !parts_.mirror_service.chooses_to_offer(policy)) {
     return false;
   }
@@ -178,7 +186,8 @@ bool BatchRunner::is_due_offer(const net::CallSection& section, const tree::Node
 
 Progress BatchRunner::write(const Call& call, tree::Place place) {
   group::LoggedWrite write = write_of(call.from->section.header, call.flat);
-  if (!is_confirmed(*call.from) && parts_.writer.depends_on_time(write, place)) {
+  if (!is_confirmed(*call.from) &&
+      (open_.confirms_all || parts_.writer.depends_on_time(write, place))) {
     return Progress::kNeedsTime;
   }
   return parts_.atomic_writes.write(write, place.leaf, *call.from, call.bytes, now_);

@@ -30,13 +30,13 @@ Gates::Gates(const Parts& parts, const WaitSettings& settings,
 }
 
 Gates::Openings Gates::ask_for_batch(Instant now) const {
-  // Near the end of a hold, every call takes the long way.
-  if (!parts_.leadership.may_serve(now) || parts_.atomic_writes.is_near_an_end()) return {};
+  if (!parts_.leadership.may_serve(now)) return {};
   return {.to_reads = is_open(Gate::kHoldEnds) || !stops_reads(parts_.clock.now()),
           .to_writes = is_open(Gate::kMark) && has_room_on_disks(parts_.leadership) &&
-                       !parts_.leadership.group().fences().may_have_old_feeder(),
+                       is_open(Gate::kRestore),
           .without_majority = is_open(Gate::kMajority),
-          .to_all_keys = is_open(Gate::kMove)};
+          .to_all_keys = is_open(Gate::kMove),
+          .confirms_all = parts_.atomic_writes.is_near_an_end()};
 }
 
 bool Gates::is_open(Gate gate) const {
@@ -51,6 +51,8 @@ bool Gates::is_open(Gate gate) const {
       return !parts_.mark_gate.is_closed() || planted(Bug::kLogMarkLate);
     case Gate::kMove:
       return !parts_.mover.holds_operations();
+    case Gate::kRestore:
+      return !parts_.leadership.group().fences().may_have_old_feeder();
     case Gate::kRun:
       break;
   }
@@ -93,6 +95,10 @@ bool Gates::stop(Gate gate, pb::Continuation& call) {
       if (!is_being_moved(call)) return false;
       move_due_ = std::min(move_due_, queue(gate).add(call));
       return true;
+    case Gate::kRestore:
+      if (!parts_.standby_gate.may_exclude(call)) return false;
+      queue(gate).add(call, parts_.standby_gate.take_ticket());
+      return true;
     case Gate::kRun:
       break;
   }
@@ -109,7 +115,7 @@ std::optional<Wait> Gates::run(pb::Continuation& call) {
 
 void Gates::pass(Gate first, pb::Continuation& call) {
   for (const Gate gate : std::span(kGates).subspan(static_cast<size_t>(first))) {
-    if (stop(gate, call)) return;
+    if (stop(gate, call) || gate == Gate::kRun) return;
   }
 }
 
@@ -142,6 +148,8 @@ Instant Gates::release(Gate gate, Instant now) {
       });
     case Gate::kMove:
       return release_moved(now);
+    case Gate::kRestore:
+      return release_restored();
     case Gate::kRun:
       break;
   }
@@ -172,11 +180,25 @@ Instant Gates::run_again() {
   return wake;
 }
 
+Instant Gates::release_restored() {
+  WaitQueue& waiting = queue(Gate::kRestore);
+  if (waiting.size() == 0) return kNever;
+  StandbyGate& standby = parts_.standby_gate;
+  bool has_released = false;
+  const Instant wake = waiting.run_confirmed(standby.cleared(), [&](pb::Continuation& write) {
+    if (standby.excludes(write)) return parts_.responder.reject(write, pb::Reply::STANDBY);
+    pass(Gate::kMove, write);
+    has_released = true;
+  });
+  // A write that goes on may have joined a queue whose turn is over.
+  return has_released ? parts_.clock.now() : std::min(wake, standby.turn(parts_.clock.now()));
+}
+
 std::vector<pb::Continuation> Gates::take_all() {
-  static_assert(kGates.size() == 5, "List the new gate below.");
+  static_assert(kGates.size() == 6, "List the new gate below.");
   std::vector<pb::Continuation> waiting;
   using enum Gate;
-  for (const Gate gate : {kRun, kMove, kMark, kHoldEnds, kMajority}) {
+  for (const Gate gate : {kRun, kMove, kMark, kHoldEnds, kMajority, kRestore}) {
     std::ranges::move(queue(gate).take_all(), std::back_inserter(waiting));
   }
   return waiting;

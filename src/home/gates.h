@@ -2,14 +2,15 @@
 //
 // A gate is *open* while it stops no call, so one question serves a whole batch. Only a gate that
 // is closed is asked whether it *holds* a given call. Such a call waits in that gate's queue, and
-// then goes on to the next gate. It never meets an earlier one again.
+// then goes on to the next gate. Only kRestore sends a call back, to kMove.
 //
 // The order is a rule of safety:
 //
 //  - A read waits for the writes ahead of it before a majority confirms the home, so that the
 //    confirmation, and the time that comes with it, are no older than those writes.
 //  - A write learns on which side of a mark it belongs only after it has waited for the time.
-//  - Moves, pins and the tree come last, since they must be as they are at the instant of the run.
+//  - Moves, pins, the tree and restores come last, since they must be as they are at the instant of
+//  the run.
 #pragma once
 
 #include <array>
@@ -19,6 +20,7 @@
 
 #include "home/atomic/atomic_writes.h"
 #include "home/marks/mark_gate.h"
+#include "home/marks/standby_gate.h"
 #include "home/move/mover.h"
 #include "home/stream/stream_service.h"
 #include "home/wait_queue.h"
@@ -37,9 +39,12 @@ enum class Gate : uint8_t {
   // Calls wait for whatever running them meets: a home that cannot serve yet, a pin, a node that is
   // not in memory, an overdue row, or a full log.
   kRun,
+  // Writes wait to hear whether their keys are a standby's (marks/standby_gate.h). The run itself
+  // takes them here, once it has found that the group owns their keys.
+  kRestore,
 };
-inline constexpr std::array kGates = {Gate::kHoldEnds, Gate::kMajority, Gate::kMark, Gate::kMove,
-                                      Gate::kRun};
+inline constexpr std::array kGates = {Gate::kHoldEnds, Gate::kMajority, Gate::kMark,
+                                      Gate::kMove,     Gate::kRun,      Gate::kRestore};
 
 // Such a read is about many ranges, and never waits for one of them.
 bool is_for_whole_group(const pb::Continuation& continuation);
@@ -61,6 +66,7 @@ class Gates {
     const AtomicWrites& atomic_writes;
     MarkGate& mark_gate;
     Mover& mover;
+    StandbyGate& standby_gate;
   };
   // Runs a call that has passed all other gates. Returns false if it must wait, and may then have
   // said in `wait` for what.
@@ -78,6 +84,8 @@ class Gates {
     // Whether kMajority and kMove are open too.
     bool without_majority = false;
     bool to_all_keys = false;
+    // Near the end of a hold, every call waits for a majority before it is run.
+    bool confirms_all = false;
   };
   Openings ask_for_batch(Instant now) const;
 
@@ -103,6 +111,7 @@ class Gates {
   Instant release_moved(Instant now);
   std::optional<Wait> run(pb::Continuation& call);
   Instant run_again();
+  Instant release_restored();
 
   const Parts parts_;
   const Run run_;

@@ -254,8 +254,8 @@ void Homes::pass_to_walker(const net::CallSection& section) {
 
 Arrival Homes::describe_arrival(const pb::Continuation& continuation) {
   if (arriving_ == nullptr) return {.at = clock_.now()};
-  return {arrived_at_, witnessed_flush(walk::last_hop(continuation), GroupId{continuation.group()}),
-          lookahead_.find(continuation)};
+  return {arrived_at_,
+          witnessed_flush(walk::last_hop(continuation), GroupId{continuation.group()})};
 }
 
 uint64_t Homes::witnessed_flush(PeerId sender, GroupId group) const {

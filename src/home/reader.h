@@ -36,16 +36,13 @@ class Reader {
         self_(self),
         scan_window_bytes_(scan_window_bytes) {}
 
-  // `place` is that of the key, if it is known.
-  bool look_up(pb::Continuation& continuation, const group::OwnedBranch& owned, tree::Place place,
-               Instant now);
+  bool look_up(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
   bool fetch(pb::Continuation& continuation, const group::OwnedBranch& owned);
   bool inspect(pb::Continuation& continuation, const group::OwnedBranch& owned);
   bool tell_used_dates(pb::Continuation& continuation, const group::OwnedBranch& owned);
   // If a scan has sent some rows and must then wait, this also returns false, with its cursor moved
   // on.
-  bool scan(pb::Continuation& continuation, const group::OwnedBranch& owned, tree::Place place,
-            Instant now);
+  bool scan(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
   bool count(pb::Continuation& continuation, const group::OwnedBranch& owned);
   // At the top branch's home: sends the continuation on to the group that owns its key.
   bool route(pb::Continuation& continuation, const group::OwnedBranch& top);

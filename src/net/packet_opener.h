@@ -69,9 +69,6 @@ class PacketOpener : public Peers {
                          std::optional<PassReply> pass = {}) {
     return incoming_.for_each_reply_in(replies, take, pass);
   }
-  size_t peek_continuations(std::span<Upcoming> upcoming) const {
-    return incoming_.peek_continuations(upcoming);
-  }
   bool has_continuations() const { return incoming_.has_continuations(); }
   bool has_call_sections() const { return !incoming_.call_sections().empty(); }
   // The fields in which `for_each_answer_section` finds that packet's answers.

@@ -29,14 +29,6 @@ using TakeReply = absl::FunctionRef<void(pb::Reply&)>;
 // Sees a reply before it is parsed. If it returns true, the reply needs no parsing.
 using PassReply = absl::FunctionRef<bool(EncodedReply&)>;
 
-// What a continuation that has yet to be decoded seems to be about.
-struct Upcoming {
-  GroupId group{};
-  std::string_view key;
-  // A scan's limit, or else one.
-  size_t rows = 1;
-};
-
 class PacketParser {
  public:
   // False if the bytes are malformed, or hold many more messages than their sender has reason to
@@ -62,9 +54,6 @@ class PacketParser {
   // The same for replies that are encoded as in a packet, but were kept apart from any.
   bool for_each_reply_in(std::string_view replies, TakeReply take,
                          std::optional<PassReply> pass = {});
-  // During `for_each_continuation`: describes the one that is being taken and those after it, as
-  // far as there is room. Returns how many.
-  size_t peek_continuations(std::span<Upcoming> upcoming) const;
 
  private:
   struct Messages {
@@ -81,8 +70,6 @@ class PacketParser {
   std::string_view replies_;
   std::string_view call_sections_;
   std::string_view answer_sections_;
-  // From the continuation that is being taken to the last.
-  std::string_view untaken_;
 };
 
 }  // namespace roamtree::net

@@ -112,8 +112,7 @@ class ChunkWriter {
 
   // Takes the rows of the leaf that covers the continuation's position, and moves the continuation
   // past it. Returns false if that ends the scan.
-  // `cursor_index` is the lower bound of its key there, if that is known.
-  bool cross(const tree::Node& leaf, std::optional<size_t> cursor_index = {});
+  bool cross(const tree::Node& leaf);
 
  private:
   pb::Continuation& continuation_;
