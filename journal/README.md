@@ -150,6 +150,8 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [tests-for-five-earlier-fixes](tests-for-five-earlier-fixes.md) | Fixes that had no test |
 | [layout](layout.md) | The folders and their names, and a table from the old names to the new |
 | [gates](gates.md) | One ordered list of all that a call may wait for at its home |
+| [flat-home](flat-home.md) | A home runs a packet's calls as one batch, and what each step gained |
+| [waking-reads](waking-reads.md) | Reads sleep until their leaf has been erased or loaded |
 | [simulator](simulator.md) | Whole clusters from a seed |
 | [simulated-costs](simulated-costs.md) | Giving the simulator cores and prices, running it at a scale, and what it predicts |
 | [drop-and-random](drop-and-random.md) | Workloads that nobody tuned for, and a search for the capacity that noise cannot end |

@@ -16,9 +16,10 @@ const Bound kMostFlatInARow{"flat calls in a row at a home", SIZE_MAX, /*least=*
 const Bound kBytesBetweenLooks{"bytes of flat answers in a run", 16 << 10, /*least=*/1};
 // The calls of a queue are run in batches of this size, with a look at the clock after each.
 const Bound kMostReleased{"waiting flat calls in a batch", 256, /*least=*/1};
-// An offer needs a reply of its own, which costs as much as ten flat answers. So a batch makes one,
-// and then passes over this many reads before it looks for the next.
+// An offer needs a reply of its own, which costs as much as ten flat answers. So after one, a home
+// passes over this many reads before it looks for the next, unless a millisecond goes by first.
 constexpr size_t kReadsPerOffer = 128;
+constexpr Duration kLongestOfferPause = 1ms;
 // A call waits for a node as it is for one part in this many of its time. It is then inflated, and
 // is rejected in time if it must be (wait_queue.h).
 constexpr int kColdWaitDivisor = 8;
@@ -43,105 +44,64 @@ pb::Continuation inflated(const ArrivedCalls& from, std::string_view bytes, Inst
 
 }  // namespace
 
-void BatchRunner::run(std::span<const ArrivedCalls> batch, Instant now) {
+void BatchRunner::begin(Instant now) {
   now_ = now;
   parts_.leadership.refresh_clocks(now);
   open_ = parts_.gates.ask_for_batch(now);
   ticket_.reset();
-  reads_since_offer_ = kReadsPerOffer;
-  const Era known_era = parts_.transport.era();
-  for (const ArrivedCalls& from : batch) {
-    const bool is_given_up = holds_keys_from_before(std::max(from.section.header.era, known_era),
-                                                    parts_.leadership.group());
-    for (net::CallReader calls(from.section.calls); calls.next(reads_.calls[reads_.count].flat);) {
-      if (is_given_up) {
-        to_inflate_.push_back({&from, calls.last()});
-      } else {
-        add(from, calls.last());
-      }
-    }
-  }
-  run_reads();
-  run_writes();
-  end_provisional_answers();
-  parts_.responder.send_flat_answers();
-  count_bytes();
-  inflate_others();
+  if (now >= offered_at_ + kLongestOfferPause) reads_to_pass_ = 0;
 }
 
-void BatchRunner::add(const ArrivedCalls& from, std::string_view bytes) {
-  const net::FlatCall& flat = reads_.calls[reads_.count].flat;
-  const bool is_write = flat.is_write();
-  Descents& next = is_write ? writes_ : reads_;
-  Call& call = next.calls[next.count];
-  if (is_write) call.flat = flat;
-  call.bytes = bytes;
-  call.from = &from;
-  if (++next.count < tree::kMostDescents) return;
-  is_write ? run_writes() : run_reads();
-}
-
-void BatchRunner::locate(Descents& next, size_t count, bool is_open) {
+void BatchRunner::find_branches(std::span<BatchedCall> calls, tree::Descent* descents) {
   std::array<Position, tree::kMostDescents> positions;
   std::array<const group::OwnedBranch*, tree::kMostDescents> branches;
-  for (size_t index = 0; index < count; index++)
-    positions[index] = next.calls[index].flat.position();
-  parts_.leadership.group().owned_branches().find_all({positions.data(), count}, branches.data());
-  for (size_t index = 0; index < count; index++) {
-    Call& call = next.calls[index];
-    const Position at = positions[index];
+  std::ranges::transform(calls, positions.begin(), [](auto& call) { return call.flat.position(); });
+  parts_.leadership.group().owned_branches().find_all({positions.data(), calls.size()},
+                                                      branches.data());
+  for (size_t index = 0; index < calls.size(); index++) {
+    BatchedCall& call = calls[index];
     call.owned = branches[index];
-    if (!is_open || call.owned == nullptr || call.owned->sealed_for ||
-        (!open_.to_all_keys && parts_.gates.is_being_moved(at)) ||
-        kMostFlatInARow.is_reached_by(flat_in_a_row_++)) [[unlikely]] {
+    if (!may_pass(call)) [[unlikely]] {
       flat_in_a_row_ = 0;
       call.owned = nullptr;
-      next.descents[index] = {};
+      descents[index] = {};
       to_inflate_.push_back({call.from, call.bytes});
       continue;
     }
-    next.descents[index] = {.source = at.before ? nullptr : &parts_.leadership.nodes(),
-                            .root = call.owned->branch.root,
-                            .key = at.key,
-                            .rows = rows_of(call.flat)};
-  }
-  tree::locate(std::span(next.descents).first(count));
-}
-
-void BatchRunner::run_reads() {
-  const size_t count = std::exchange(reads_.count, 0);
-  if (count == 0) return;
-  flow::Timing timing(parts_.transport.meter(), flow::Work::kRead, 0);
-  locate(reads_, count, open_.to_reads);
-  for (size_t index = 0; index < count; index++) {
-    const Call& call = reads_.calls[index];
-    if (call.owned == nullptr) continue;
-    const Progress progress = read(call, place_of(call, reads_.descents[index].place));
-    if (progress == Progress::kDone) [[likely]] {
-      timing.add_count(1);
-    } else {
-      put_off(call, progress);
-    }
+    descents[index] = {.source = positions[index].before ? nullptr : &parts_.leadership.nodes(),
+                       .root = call.owned->branch.root,
+                       .key = call.flat.key,
+                       .rows = rows_of(call.flat)};
   }
 }
 
-void BatchRunner::run_writes() {
-  const size_t count = std::exchange(writes_.count, 0);
-  if (count == 0) return;
-  flow::Timing timing(parts_.transport.meter(), flow::Work::kWrite, 0);
-  locate(writes_, count, open_.to_writes);
-  for (size_t index = 0; index < count; index++) {
-    const Call& call = writes_.calls[index];
-    if (call.owned == nullptr) continue;
-    const Progress progress = write(call, place_of(call, writes_.descents[index].place));
-    if (progress != Progress::kDone) put_off(call, progress);
-    if (progress == Progress::kDone || progress == Progress::kNeedsContinuation)
-      timing.add_count(1);
+bool BatchRunner::may_pass(const BatchedCall& call) {
+  const Era least = std::max(call.from->section.header.era, parts_.transport.era());
+  return (call.flat.is_write() ? open_.to_writes : open_.to_reads) && call.owned != nullptr &&
+         !call.owned->sealed_for && !holds_keys_from_before(least, parts_.leadership.group()) &&
+         (open_.to_all_keys || !parts_.gates.is_being_moved(call.flat.position())) &&
+         !kMostFlatInARow.is_reached_by(flat_in_a_row_++);
+}
+
+// A read that is inflated is timed again as a continuation, and a write is not.
+bool BatchRunner::run(const BatchedCall& call, tree::Place located) {
+  const tree::Place place = place_of(call, located);
+  const Progress progress = call.flat.is_write() ? write(call, place) : read(call, place);
+  if (progress == Progress::kDone) [[likely]] {
+    return true;
   }
+  put_off(call, progress);
+  return call.flat.is_write() && progress == Progress::kNeedsContinuation;
+}
+
+void BatchRunner::end() {
+  end_provisional_answers();
+  parts_.responder.send_flat_answers();
+  count_bytes();
 }
 
 // A reverse scan needs a descent of its own. The place is unknown while a node is being loaded.
-tree::Place BatchRunner::place_of(const Call& call, tree::Place located) const {
+tree::Place BatchRunner::place_of(const BatchedCall& call, tree::Place located) const {
   if (located.leaf != nullptr) [[likely]] {
     return located;
   }
@@ -151,7 +111,7 @@ tree::Place BatchRunner::place_of(const Call& call, tree::Place located) const {
   return leaf == nullptr ? tree::Place{} : tree::Place{leaf, leaf->lower_bound(at.key)};
 }
 
-Progress BatchRunner::read(const Call& call, tree::Place place) {
+Progress BatchRunner::read(const BatchedCall& call, tree::Place place) {
   if (place.leaf == nullptr) return Progress::kNeedsNode;
   const net::CallSection& section = call.from->section;
   if (open_.confirms_all && !is_confirmed(*call.from)) return Progress::kNeedsTime;
@@ -175,16 +135,20 @@ Progress BatchRunner::read(const Call& call, tree::Place place) {
 bool BatchRunner::is_due_offer(const net::CallSection& section, const tree::Node& leaf) {
   const auto policy = static_cast<Policy>(section.header.policy);
   const PeerId holder = policy == Policy::kRepeat ? section.caller() : section.sender;
-  if (reads_since_offer_++ < kReadsPerOffer && policy != Policy::kRepeat) return false;
+  if (reads_to_pass_ > 0 && policy != Policy::kRepeat) {
+    reads_to_pass_--;
+    return false;
+  }
   if (!parts_.mirror_service.repeats(policy, holder, leaf) ||
       !parts_.mirror_service.chooses_to_offer(policy)) {
     return false;
   }
-  reads_since_offer_ = 0;
+  reads_to_pass_ = kReadsPerOffer;
+  offered_at_ = now_;
   return true;
 }
 
-Progress BatchRunner::write(const Call& call, tree::Place place) {
+Progress BatchRunner::write(const BatchedCall& call, tree::Place place) {
   group::LoggedWrite write = write_of(call.from->section.header, call.flat);
   if (!is_confirmed(*call.from) &&
       (open_.confirms_all || parts_.writer.depends_on_time(write, place))) {
@@ -233,7 +197,7 @@ void BatchRunner::end_provisional_answers() {
   parts_.provisional.end();
 }
 
-void BatchRunner::put_off(const Call& call, Progress progress) {
+void BatchRunner::put_off(const BatchedCall& call, Progress progress) {
   const ArrivedCalls& from = *call.from;
   if (progress == Progress::kNeedsTime && !is_confirmed(from) && has_room_in(unconfirmed_)) {
     RT_REACHED("home: a flat call waited for a majority");
@@ -323,7 +287,8 @@ bool BatchRunner::run_from(CallQueue& queue, Instant now,
       released_.push_back(call);
     }
     if (released_.empty()) break;
-    run(released_, now);
+    parts_.batch.add(*this, released_, now);
+    parts_.batch.finish();
     if (!queue.empty() && parts_.clock.now() >= budget_->retry_until) return false;
   }
   return true;

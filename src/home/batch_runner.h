@@ -1,8 +1,7 @@
-// Runs the flat calls (net/section.h) that one packet brings to a home, as one batch.
+// Runs a home's part of a batch of flat calls (batch.h).
 //
-// The gates are asked once for the batch (gates.h). The places of its keys are then found sixteen
-// at a time (tree/locate.h). The Reader writes each answer straight into the buffer that will be
-// sent, and the Writer logs each write with its return address.
+// The gates are asked once for the batch (gates.h). The Reader then writes each answer straight
+// into the buffer that will be sent, and the Writer logs each write with its return address.
 //
 // Two waits are usual, and a call stays flat through them: for a majority, as a write does that
 // takes or may meet a hold, and for a node that is not in memory. Each queue is run again as a
@@ -13,13 +12,12 @@
 // Every refusal, timeout and correction of a route is therefore made for a continuation.
 #pragma once
 
-#include <array>
 #include <functional>
 #include <optional>
 #include <span>
 #include <vector>
 
-#include "home/call_queue.h"
+#include "home/batch.h"
 #include "home/gates.h"
 #include "home/reader.h"
 
@@ -29,6 +27,7 @@ class BatchRunner {
  public:
   struct Parts {
     const Clock& clock;
+    Batch& batch;
     net::Transport& transport;
     Responder& responder;
     Leadership& leadership;
@@ -49,26 +48,21 @@ class BatchRunner {
   BatchRunner& operator=(const BatchRunner&) = delete;
   ~BatchRunner() { budget_->bytes -= counted_bytes_; }
 
-  void run(std::span<const ArrivedCalls> batch, Instant now);
+  // The steps of a batch, in their order. The second and the third are repeated.
+  void begin(Instant now);
+  // Sets each call's branch and its descent. There are at most tree::kMostDescents.
+  void find_branches(std::span<BatchedCall> calls, tree::Descent* descents);
+  // For a call that has a branch. Returns whether to count it in the server's costs.
+  bool run(const BatchedCall& call, tree::Place located);
+  void end();
+  void inflate_others();
+
   // Runs the calls that need wait no longer. Returns when it should next be called.
   Instant turn(Instant now);
   // Adds the calls that wait.
   void step_down(std::vector<pb::Continuation>& waiting);
 
  private:
-  struct Call {
-    net::FlatCall flat;
-    std::string_view bytes;
-    const ArrivedCalls* from = nullptr;
-    // Null unless the gates let it pass, and the group serves its key.
-    const group::OwnedBranch* owned = nullptr;
-  };
-  // Calls whose places will be found together.
-  struct Descents {
-    std::array<Call, tree::kMostDescents> calls;
-    std::array<tree::Descent, tree::kMostDescents> descents;
-    size_t count = 0;
-  };
   struct ToInflate {
     const ArrivedCalls* from;
     std::string_view bytes;
@@ -76,22 +70,17 @@ class BatchRunner {
     std::optional<bool> offers;
   };
 
-  // The call has been read into the next place for a read.
-  void add(const ArrivedCalls& from, std::string_view bytes);
-  void locate(Descents& next, size_t count, bool is_open);
-  void run_reads();
-  void run_writes();
-  tree::Place place_of(const Call& call, tree::Place located) const;
-  Progress read(const Call& call, tree::Place place);
+  bool may_pass(const BatchedCall& call);
+  tree::Place place_of(const BatchedCall& call, tree::Place located) const;
+  Progress read(const BatchedCall& call, tree::Place place);
   bool is_due_offer(const net::CallSection& section, const tree::Node& leaf);
-  Progress write(const Call& call, tree::Place place);
+  Progress write(const BatchedCall& call, tree::Place place);
   net::AnswerWriter* provisional_answers_to(const ArrivedCalls& from);
   void end_provisional_answers();
   bool has_room_for_answers(const net::CallSection& section) const;
   bool is_confirmed(const ArrivedCalls& from) const;
-  void put_off(const Call& call, Progress progress);
+  void put_off(const BatchedCall& call, Progress progress);
   bool has_room_in(const CallQueue& queue) const;
-  void inflate_others();
 
   Instant release_confirmed(Instant now);
   Instant release_cold(Instant now);
@@ -107,12 +96,8 @@ class BatchRunner {
   // These last for one batch.
   Instant now_;
   Gates::Openings open_;
-  Descents reads_;
-  Descents writes_;
   std::vector<ToInflate> to_inflate_;
   std::optional<raft::ReadTicket> ticket_;
-  // The reads that have been answered since one was sent on to get an offer.
-  size_t reads_since_offer_ = 0;
   // The calls that the open section of provisional answers is for, and where it lies.
   const ArrivedCalls* answering_ = nullptr;
   std::string* fields_ = nullptr;
@@ -132,6 +117,9 @@ class BatchRunner {
 
   std::vector<ArrivedCalls> released_;
   size_t flat_in_a_row_ = 0;
+  // How many reads are to get no offer of a mirror, since one got one at this time.
+  size_t reads_to_pass_ = 0;
+  Instant offered_at_;
 };
 
 }  // namespace roamtree::home

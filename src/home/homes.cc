@@ -213,19 +213,23 @@ void Homes::take_sections(std::span<const net::CallSection> sections) {
       pass_to_walker(section);
     }
   }
+  arrived_.clear();
+  // The batch points into it.
+  arrived_.reserve(sections.size());
   for (const GroupId group : led) {
     Home* home = find(group);
     RT_CHECK(home != nullptr);
     const uint64_t flush = witnessed_flush(sections.front().sender, group);
-    batch_.clear();
+    const size_t first = arrived_.size();
     for (const net::CallSection& section : sections) {
       if (section.header.group != group) continue;
       note_arrival(section);
-      batch_.push_back({.section = section, .at = arrived_at_, .witnessed_flush = flush});
+      arrived_.push_back({.section = section, .at = arrived_at_, .witnessed_flush = flush});
     }
-    home->take(batch_, arrived_at_);
+    batch_.add(home->batch_runner(), std::span(arrived_).subspan(first), arrived_at_);
     taken_ = true;
   }
+  batch_.finish();
 }
 
 void Homes::note_arrival(const net::CallSection& section) {
@@ -310,10 +314,11 @@ Home* Homes::update_home(replica::Replica& replica) {
     for (pb::Continuation& continuation : waiting) walker_.walk(continuation);
   }
   if (machine.home() == nullptr && replica.leads()) {
-    const Home::ServerParts parts{clock_,          random_,      transport_,         directory_,
-                                  planner_advice_, walker_,      move_channel_,      outages_,
-                                  responder_,      recorder_,    counters_,          load_meter_,
-                                  expiry_budget_,  wait_budget_, provisional_memory_};
+    const Home::ServerParts parts{
+        clock_,          random_,        transport_,    directory_,
+        planner_advice_, walker_,        move_channel_, outages_,
+        responder_,      recorder_,      counters_,     load_meter_,
+        batch_,          expiry_budget_, wait_budget_,  provisional_memory_};
     machine.set_home(std::make_unique<Home>(replica, machine.group(), settings_, parts));
   }
   return machine.home();

@@ -1,0 +1,1 @@
+# A home runs calls in batches
