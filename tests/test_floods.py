@@ -25,13 +25,13 @@ FLOODS = {
 
 
 class Flood(threading.Thread):
-    """Repeats a continuation on one link as fast as that takes it, and reads all the replies."""
+    """Repeats a continuation, or encoded fields, as fast as a link takes them, and reads all replies."""
 
-    def __init__(self, link, continuation):
+    def __init__(self, link, continuation="", encoded=None):
         super().__init__()
         message = protoc("encode", f"continuations {{ call: 1 {continuation} }}".encode())
         head = struct.pack("<BQBQ", 0x09, link.cluster, 0x11, link.sender)
-        self.packet = frame(head + message * 10_000)
+        self.packet = frame(head + (encoded or message * 10_000))
         self.socket = link.socket
         self.socket.setblocking(False)
         self.packets_sent = 0
