@@ -17,13 +17,20 @@ const Bound kBytesBetweenLooks{"bytes of flat answers in a run", 16 << 10, /*lea
 // The calls of a queue are run in batches of this size, with a look at the clock after each.
 const Bound kMostReleased{"waiting flat calls in a batch", 256, /*least=*/1};
 // An offer needs a reply of its own, which costs as much as ten flat answers. So a batch makes one,
-// and then one for this many reads.
+// and then passes over this many reads before it looks for the next.
 constexpr size_t kReadsPerOffer = 128;
 // A call waits for a node as it is for one part in this many of its time. It is then inflated, and
 // is rejected in time if it must be (wait_queue.h).
 constexpr int kColdWaitDivisor = 8;
 // How often a home whose calls wait for a majority looks whether it is still followed.
 constexpr Duration kFollowedCheckInterval = 10ms;
+
+// A guess, for a scan that has only a bound.
+size_t rows_of(const net::FlatCall& call) {
+  constexpr size_t kUsualRows = 16;
+  if (!call.is_scan()) return 1;
+  return call.limit != 0 ? call.limit : kUsualRows;
+}
 
 pb::Continuation inflated(const ArrivedCalls& from, std::string_view bytes, Instant now) {
   pb::Continuation continuation;
@@ -65,35 +72,50 @@ void BatchRunner::run(std::span<const ArrivedCalls> batch, Instant now) {
 void BatchRunner::add(const ArrivedCalls& from, std::string_view bytes) {
   const net::FlatCall& flat = reads_.calls[reads_.count].flat;
   const bool is_write = flat.is_write();
-  const Position at = flat.position();
-  const group::OwnedBranch* owned = parts_.leadership.group().owned_branches().find(at);
-  if (!(is_write ? open_.to_writes : open_.to_reads) || owned == nullptr || owned->sealed_for ||
-      (!open_.to_all_keys && parts_.gates.is_being_moved(at)) ||
-      kMostFlatInARow.is_reached_by(flat_in_a_row_++)) [[unlikely]] {
-    flat_in_a_row_ = 0;
-    return to_inflate_.push_back({&from, bytes});
-  }
   Descents& next = is_write ? writes_ : reads_;
   Call& call = next.calls[next.count];
   if (is_write) call.flat = flat;
   call.bytes = bytes;
   call.from = &from;
-  call.owned = owned;
-  next.descents[next.count] = {.source = at.before ? nullptr : &parts_.leadership.nodes(),
-                               .root = owned->branch.root,
-                               .key = flat.key,
-                               .rows = flat.is_scan() ? std::max<size_t>(flat.limit, 1) : 1};
   if (++next.count < tree::kMostDescents) return;
   is_write ? run_writes() : run_reads();
+}
+
+void BatchRunner::locate(Descents& next, size_t count, bool is_open) {
+  std::array<Position, tree::kMostDescents> positions;
+  std::array<const group::OwnedBranch*, tree::kMostDescents> branches;
+  for (size_t index = 0; index < count; index++)
+    positions[index] = next.calls[index].flat.position();
+  parts_.leadership.group().owned_branches().find_all({positions.data(), count}, branches.data());
+  for (size_t index = 0; index < count; index++) {
+    Call& call = next.calls[index];
+    const Position at = positions[index];
+    call.owned = branches[index];
+    if (!is_open || call.owned == nullptr || call.owned->sealed_for ||
+        (!open_.to_all_keys && parts_.gates.is_being_moved(at)) ||
+        kMostFlatInARow.is_reached_by(flat_in_a_row_++)) [[unlikely]] {
+      flat_in_a_row_ = 0;
+      call.owned = nullptr;
+      next.descents[index] = {};
+      to_inflate_.push_back({call.from, call.bytes});
+      continue;
+    }
+    next.descents[index] = {.source = at.before ? nullptr : &parts_.leadership.nodes(),
+                            .root = call.owned->branch.root,
+                            .key = at.key,
+                            .rows = rows_of(call.flat)};
+  }
+  tree::locate(std::span(next.descents).first(count));
 }
 
 void BatchRunner::run_reads() {
   const size_t count = std::exchange(reads_.count, 0);
   if (count == 0) return;
   flow::Timing timing(parts_.transport.meter(), flow::Work::kRead, 0);
-  tree::locate(std::span(reads_.descents).first(count));
+  locate(reads_, count, open_.to_reads);
   for (size_t index = 0; index < count; index++) {
     const Call& call = reads_.calls[index];
+    if (call.owned == nullptr) continue;
     const Progress progress = read(call, place_of(call, reads_.descents[index].place));
     if (progress == Progress::kDone) [[likely]] {
       timing.add_count(1);
@@ -107,9 +129,10 @@ void BatchRunner::run_writes() {
   const size_t count = std::exchange(writes_.count, 0);
   if (count == 0) return;
   flow::Timing timing(parts_.transport.meter(), flow::Work::kWrite, 0);
-  tree::locate(std::span(writes_.descents).first(count));
+  locate(writes_, count, open_.to_writes);
   for (size_t index = 0; index < count; index++) {
     const Call& call = writes_.calls[index];
+    if (call.owned == nullptr) continue;
     const Progress progress = write(call, place_of(call, writes_.descents[index].place));
     if (progress != Progress::kDone) put_off(call, progress);
     if (progress == Progress::kDone || progress == Progress::kNeedsContinuation)
@@ -131,6 +154,7 @@ tree::Place BatchRunner::place_of(const Call& call, tree::Place located) const {
 Progress BatchRunner::read(const Call& call, tree::Place place) {
   if (place.leaf == nullptr) return Progress::kNeedsNode;
   const net::CallSection& section = call.from->section;
+  if (open_.confirms_all && !is_confirmed(*call.from)) return Progress::kNeedsTime;
   if (!call.from->is_confirmed && is_due_offer(section, *place.leaf)) return Progress::kNeedsOffer;
   net::AnswerWriter* answers = nullptr;
   if (is_confirmed(*call.from)) {
@@ -151,8 +175,8 @@ Progress BatchRunner::read(const Call& call, tree::Place place) {
 bool BatchRunner::is_due_offer(const net::CallSection& section, const tree::Node& leaf) {
   const auto policy = static_cast<Policy>(section.header.policy);
   const PeerId holder = policy == Policy::kRepeat ? section.caller() : section.sender;
-  const bool may_offer = reads_since_offer_++ >= kReadsPerOffer || policy == Policy::kRepeat;
-  if (!parts_.mirror_service.repeats(policy, holder, leaf) || !may_offer ||
+  if (reads_since_offer_++ < kReadsPerOffer && policy != Policy::kRepeat) return false;
+  if (!parts_.mirror_service.repeats(policy, holder, leaf) ||
       !parts_.mirror_service.chooses_to_offer(policy)) {
     return false;
   }
@@ -162,7 +186,8 @@ bool BatchRunner::is_due_offer(const net::CallSection& section, const tree::Node
 
 Progress BatchRunner::write(const Call& call, tree::Place place) {
   group::LoggedWrite write = write_of(call.from->section.header, call.flat);
-  if (!is_confirmed(*call.from) && parts_.writer.depends_on_time(write, place)) {
+  if (!is_confirmed(*call.from) &&
+      (open_.confirms_all || parts_.writer.depends_on_time(write, place))) {
     return Progress::kNeedsTime;
   }
   return parts_.atomic_writes.write(write, place.leaf, *call.from, call.bytes, now_);
