@@ -22,7 +22,7 @@ struct Place {
 struct Descent {
   // Null to leave this one out.
   NodeSource* source = nullptr;
-  // Of a branch that holds the key.
+  // Of a branch that holds the key. It may also be any leaf, which is then searched alone.
   NodeId root = kNoNode;
   std::string_view key;
   // How many rows will be read from there.
