@@ -1,18 +1,10 @@
 #include "home/time/awaited_leaves.h"
 
-#include "base/bound.h"
-
 namespace roamtree::home {
-namespace {
-
-// About a twentieth of a second's work, and at most 9 MB of keys.
-const Bound kMostAwaitedLeaves{"leaves that reads wait to have erased", 4096, /*least=*/1};
-
-}  // namespace
 
 uint64_t AwaitedLeaves::add(const tree::Node& leaf) {
   if (const auto listed = numbers_.find(leaf.id()); listed != numbers_.end()) return listed->second;
-  if (kMostAwaitedLeaves.is_reached_by(leaves_.size())) return last();
+  if (leaves_.size() >= most_) return last();
   leaves_.push_back({leaf.id(), {std::string(leaf.low()), std::string(leaf.high())}});
   return numbers_[leaf.id()] = last();
 }

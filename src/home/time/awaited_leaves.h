@@ -19,7 +19,9 @@ namespace roamtree::home {
 
 class AwaitedLeaves {
  public:
-  // Returns the leaf's number. If too many are listed, it is that of the last of them.
+  explicit AwaitedLeaves(size_t most) : most_(most) {}
+
+  // Returns the leaf's number. If `most` are listed already, it is that of the last of them.
   uint64_t add(const tree::Node& leaf);
   bool has_unlogged() const { return logged_ < last(); }
   // The keys of the oldest leaves that are not in the log. `logged` must follow.
@@ -45,6 +47,7 @@ class AwaitedLeaves {
 
   uint64_t last() const { return finished_ + leaves_.size(); }
 
+  const size_t most_;
   // Those that are not finished.
   std::deque<Leaf> leaves_;
   absl::flat_hash_map<NodeId, uint64_t> numbers_;

@@ -14,9 +14,11 @@ uint64_t ask_for(char letter, AwaitedLeaves& awaited) {
 }
 
 TEST(AwaitedLeaves, AReadIsWokenByTheEntryThatHasItsLeaf) {
-  AwaitedLeaves awaited;
+  AwaitedLeaves awaited(/*most=*/2);
   const uint64_t first = ask_for('a', awaited);
   const uint64_t second = ask_for('b', awaited);
+  // There is no room for this one, so its read must ask again when there is.
+  EXPECT_EQ(ask_for('c', awaited), second);
   EXPECT_EQ(awaited.take_unlogged(1), (std::vector<KeyRange>{{"a", "b"}}));
   awaited.logged(LogIndex{7});
   EXPECT_EQ(ask_for('a', awaited), first);
@@ -33,7 +35,7 @@ TEST(AwaitedLeaves, AReadIsWokenByTheEntryThatHasItsLeaf) {
 }
 
 TEST(AwaitedLeaves, ThoseThatArePassedOverFinishToo) {
-  AwaitedLeaves awaited;
+  AwaitedLeaves awaited(/*most=*/2);
   const uint64_t skipped = ask_for('a', awaited);
   awaited.skip_unlogged();
   awaited.applied(LogIndex{});

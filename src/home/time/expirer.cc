@@ -19,7 +19,7 @@ constexpr Duration kPriceHalfLife = 1s;
 // By this age of a backlog the sweep has all the time that it can get, and new holds are slowed.
 constexpr Duration kLongBacklog = 10s;
 // Writes wait behind the erasures in the log, so those that reads wait for have only this many.
-constexpr size_t kMostAwaitedEntries = 4;
+constexpr size_t kMostErasuresInLog = 4;
 // A sweep is made smaller if it would cost a member more than this, down to this many leaves.
 constexpr Duration kSweepWork = 2ms;
 constexpr size_t kLeastSweptLeaves = 32;
@@ -142,7 +142,7 @@ bool Expirer::may_log(uint64_t earliest, Instant now) {
 Instant Expirer::erase_awaited(uint64_t earliest, Instant now) {
   if (!awaited_.has_unlogged()) return kNever;
   if (!may_log(earliest, now)) awaited_.skip_unlogged();
-  while (awaited_.has_unlogged() && awaited_.entries_in_log() < kMostAwaitedEntries) {
+  while (awaited_.has_unlogged() && awaited_.entries_in_log() < kMostErasuresInLog) {
     awaited_.logged(erase(awaited_.take_unlogged(settings_.leaves_per_entry)));
   }
   return now + settings_.interval;

@@ -96,6 +96,9 @@ class Expirer {
   Instant turn(Instant now);
 
  private:
+  // Leaves for this many entries may be awaited: a twentieth of a second's work.
+  static constexpr size_t kAwaitedEntries = 32;
+
   bool prioritize_if_overdue(const tree::Node& leaf, uint64_t expiry, uint32_t age_ms);
   bool may_have_ended_pin(uint64_t earliest) const;
   // These two may count pinned rows that have not ended.
@@ -125,7 +128,7 @@ class Expirer {
   ExpiryBudget& budget_;
   Wait& wait_;
 
-  AwaitedLeaves awaited_;
+  AwaitedLeaves awaited_{kAwaitedEntries * settings_.leaves_per_entry};
   // What `first_erasable_end` has found since the last turn began, if it had to search.
   mutable std::optional<uint64_t> first_erasable_end_;
   // The latest sweep's entry. Only one is in the log at a time.
