@@ -81,6 +81,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [few-links-on-fleets](few-links-on-fleets.md) | What 100 machines made of those two |
 | [bad-seconds-on-fleets](bad-seconds-on-fleets.md) | Traced calls, faults at the peak, and the figures of 0.7.0 |
 | [slow-relays](slow-relays.md) | Clients leave a slow relay within two seconds |
+| [flat-calls](flat-calls.md) | Calls on one key travel in sections, and become objects only where they must |
 | [sending-thread](sending-thread.md) | A second thread writes a busy server's packets |
 | [cost-of-a-turn](cost-of-a-turn.md) | The waits of a relayed call, links that take turns, and spinning |
 | [a-busy-link-looks-clogged](a-busy-link-looks-clogged.md) | Reads were refused on a link with no queue |
