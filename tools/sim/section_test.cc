@@ -31,6 +31,7 @@ class Sections : public testing::TestWithParam<bool>, private Process {
       header.peer = first->id();
       header.way = CallHeader::Way::kToRelay;
       first = &cluster.servers()[first == &cluster.servers()[0] ? 1 : 0];
+      relay = first->id();
     }
     host_.start(*this);
     link_ = host_.dial(first->address());
@@ -69,6 +70,7 @@ class Sections : public testing::TestWithParam<bool>, private Process {
   CallHeader header{.timeout_ms = 1000, .has_session = 1, .session = 77};
   std::map<uint64_t, pb::Reply> replies;
   bool is_closed = false;
+  PeerId relay = kNobody;
 
  private:
   void receive(LinkId /*from*/, std::string_view bytes) override {
@@ -162,6 +164,34 @@ TEST_P(Sections, OneWithoutAHeaderCostsItsSenderTheLink) {
   send(packet.SerializeAsString());
   EXPECT_TRUE(is_closed);
   EXPECT_EQ(alice.get("seat").value, "alice");
+}
+
+using RelayedSections = Sections;
+INSTANTIATE_TEST_SUITE_P(, RelayedSections, testing::Values(true));
+
+TEST_P(RelayedSections, ForAHomeThatHangsHoldUpNoneForAnother) {
+  const PeerId hung = header.peer;
+  const std::vector<GroupId> groups = cluster.data_groups();
+  const auto other = std::ranges::find_if(groups, [&](GroupId group) {
+    const PeerId leader = cluster.leader_of(group).id();
+    return leader != hung && leader != relay;
+  });
+  ASSERT_NE(other, groups.end());
+  ASSERT_EQ(cluster.move({"t", ""}, *other), "");
+  ASSERT_TRUE(alice.put("ticket", "bob").ok());
+
+  const std::string large(kMaxValueBytes, 'v');
+  std::string fields;
+  for (uint64_t call = 2; call < 600; call++) {
+    fields += section({write(call, Kind::kPut, "seat", large)});
+  }
+  header.group = *other;
+  header.peer = cluster.leader_of(*other).id();
+  cluster.server(hung).host().pause();
+  send(fields + section({{.call = 1, .key = "ticket"}}));
+  EXPECT_EQ(replies[1].value(), "bob");
+  cluster.server(hung).host().resume();
+  EXPECT_EQ(cluster.wait_until_healthy(), "");
 }
 
 }  // namespace
