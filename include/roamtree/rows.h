@@ -58,8 +58,10 @@ class Rows {
   bool empty() const { return entries_.empty(); }
   RowView operator[](size_t index) const& {
     const Entry& entry = entries_[index];
-    const char* key = reinterpret_cast<const char*>(bytes_.data()) + entry.offset;
-    RowView row{{key, entry.key_size}, {key + entry.key_size, entry.value_size}, std::nullopt};
+    const char* bytes = reinterpret_cast<const char*>(bytes_.data());
+    RowView row{{bytes + entry.key_at, entry.key_size},
+                {bytes + entry.value_at, entry.value_size},
+                std::nullopt};
     if (entry.expiry_ms != Entry::kPermanent) {
       row.expires_at = WallTime(std::chrono::milliseconds(entry.expiry_ms));
     }
@@ -82,11 +84,10 @@ class Rows {
 
   // Copies the row, which must not be one of these.
   void push_back(const RowView& row) {
-    const size_t offset = empty() ? 0 : entries_.back().end();
-    const Entry entry{offset, static_cast<uint32_t>(row.key.size()),
+    const Entry entry{used(), used() + row.key.size(), static_cast<uint32_t>(row.key.size()),
                       static_cast<uint32_t>(row.value.size()), Entry::expiry_of(row.expires_at)};
     if (entry.end() > bytes_.size()) bytes_.resize(entry.end());
-    char* value = std::copy(row.key.begin(), row.key.end(), start() + offset);
+    char* value = std::copy(row.key.begin(), row.key.end(), start() + entry.key_at);
     std::copy(row.value.begin(), row.value.end(), value);
     entries_.push_back(entry);
   }
@@ -99,14 +100,16 @@ class Rows {
   struct Entry {
     static constexpr int64_t kPermanent = INT64_MIN;
 
-    size_t offset;
+    size_t key_at;
+    size_t value_at;
     uint32_t key_size;
     uint32_t value_size;
     int64_t expiry_ms;
 
-    size_t end() const { return offset + key_size + value_size; }
+    size_t end() const { return std::max(key_at + key_size, value_at + value_size); }
     static int64_t expiry_of(std::optional<WallTime> time) {
-      return time ? std::max<int64_t>(time->time_since_epoch().count(), kPermanent + 1) : kPermanent;
+      return time ? std::max<int64_t>(time->time_since_epoch().count(), kPermanent + 1)
+                  : kPermanent;
     }
   };
   // A vector of these grows without being filled with zeros.
@@ -115,9 +118,10 @@ class Rows {
     unsigned char value;
   };
 
+  size_t used() const { return empty() ? 0 : entries_.back().end(); }
   char* start() { return reinterpret_cast<char*>(bytes_.data()); }
 
-  // Each row's key and then its value, followed by room for more.
+  // Keys and values. All that follows the end of the last entry is room for more.
   std::vector<Byte> bytes_;
   std::vector<Entry> entries_;
 };

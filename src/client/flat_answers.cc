@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/prefetch.h"
 #include "client/engine.h"
 #include "client/row_unpacker.h"
 #include "walk/flat_calls.h"
@@ -166,6 +167,7 @@ void FlatCalls::take_answer(const net::AnswerHeader& header, const net::FlatAnsw
   if (slot->section != run.section) {
     settle(run);
     run.section = slot->section;
+    prefetch<sizeof(Section)>(run.section);
   }
   run.is_congested |= header.congested != 0;
   run.counts[raw(slot->heading)]++;

@@ -11,22 +11,21 @@
 namespace roamtree {
 namespace {
 
-// Room is made for at most this many rows at a time, since their number is a guess.
-constexpr size_t kMostRowsToReserve = 256;
-
+// At first keys get as much room as the packed rows take, up to this.
+constexpr size_t kMostKeyBytesGuessed = 4 << 10;
 // So many rows are listed on the stack, and then added at once.
 constexpr size_t kRowsPerRun = 64;
 // For a few bytes, a call to memcpy costs more than the copying. So where there is room, this many
 // are copied whatever the true number is.
 constexpr size_t kShortBytes = 32;
 
-// The first kShortBytes of the latest row. They are kept in registers, because a processor cannot
+// The first kShortBytes of the latest key. They are kept in registers, because a processor cannot
 // read back quickly what it has just written in several pieces.
-class RowStart {
+class KeyStart {
  public:
-  void load(const char* row) {
-    low_ = tree::load<Bytes>(row);
-    high_ = tree::load<Bytes>(row + sizeof low_);
+  void load(const char* key) {
+    low_ = tree::load<Bytes>(key);
+    high_ = tree::load<Bytes>(key + sizeof low_);
   }
 
   // Keeps `shared` bytes, and takes the rest from the same places after `from`.
@@ -63,46 +62,49 @@ void grow(auto& bytes, size_t size) {
 
 }  // namespace
 
+// The packed bytes are copied whole, and the values stay where they are in that copy. Only the keys
+// are put together, after it.
 void RowUnpacker::append(std::string_view packed, size_t most, Rows& rows) {
-  size_t offset = rows.empty() ? 0 : rows.entries_.back().end();
-  size_t previous = offset;
+  if (packed.empty()) return;
+  const size_t copy_at = rows.used();
+  size_t key_at = copy_at + packed.size();
+  size_t previous_at = key_at;
+  size_t room = key_at + std::min(packed.size(), kMostKeyBytesGuessed) + kShortBytes;
+  grow(rows.bytes_, room);
   char* bytes = rows.start();
-  size_t room = rows.bytes_.size();
+  std::memcpy(bytes + copy_at, packed.data(), packed.size());
+
   std::array<Rows::Entry, kRowsPerRun> run;
-  size_t count = 0;
-  RowStart start;
   tree::PackedRowReader reader(packed);
-  for (tree::PackedRowReader::Packed row; most > 0 && reader.next(row); most--) {
-    const std::string_view tail = row.suffix_and_value;
-    const size_t key_size = row.shared + row.suffix_size;
-    const size_t value_size = tail.size() - row.suffix_size;
-    const size_t end = offset + row.shared + tail.size();
-    const size_t unread = packed.data() + packed.size() - tail.data();
-    if (end + kShortBytes > room) [[unlikely]] {
-      // The rows that follow are probably like this one, with three bytes for their sizes.
-      const size_t likely_rows = std::min({most, kMostRowsToReserve, unread / (value_size + 3)});
-      room = end + kShortBytes + unread + likely_rows * key_size;
-      grow(rows.bytes_, room);
-      bytes = rows.start();
+  tree::PackedRowReader::Packed row;
+  KeyStart start;
+  for (Rows::Entry* entry = run.end(); entry == run.end() && most > 0;) {
+    const Rows::Entry* const end = run.begin() + std::min(most, run.size());
+    for (entry = run.begin(); entry != end && reader.next(row); ++entry) {
+      const size_t key_size = row.shared + row.suffix_size;
+      const size_t suffix_at = copy_at + (row.suffix_and_value.data() - packed.data());
+      if (key_at + key_size + kShortBytes > room) [[unlikely]] {
+        room = key_at + std::max(key_size, key_at - copy_at) + kShortBytes;
+        grow(rows.bytes_, room);
+        bytes = rows.start();
+      }
+      if (key_size <= kShortBytes) [[likely]] {
+        // The copy has each shared byte somewhere before the suffix, so this reads within it.
+        start.replace(row.shared, bytes + suffix_at - row.shared);
+        start.store(bytes + key_at);
+      } else {
+        std::memcpy(bytes + key_at, bytes + previous_at, row.shared);
+        std::memcpy(bytes + key_at + row.shared, bytes + suffix_at, row.suffix_size);
+        start.load(bytes + key_at);
+      }
+      *entry = {key_at, suffix_at + row.suffix_size, static_cast<uint32_t>(key_size),
+                static_cast<uint32_t>(row.suffix_and_value.size() - row.suffix_size),
+                Rows::Entry::expiry_of(client::expires_at(row.expiry))};
+      previous_at = std::exchange(key_at, key_at + key_size);
     }
-    if (std::max<size_t>(row.shared, tail.size()) <= kShortBytes && unread >= kShortBytes &&
-        row.shared + unread <= packed.size()) {
-      start.replace(row.shared, tail.data() - row.shared);
-      start.store(bytes + offset);
-      std::memcpy(bytes + offset + row.shared, tail.data(), kShortBytes);
-    } else {
-      std::memcpy(bytes + offset, bytes + previous, row.shared);
-      std::memcpy(bytes + offset + row.shared, tail.data(), tail.size());
-      start.load(bytes + offset);
-    }
-    run[count++] = {offset, static_cast<uint32_t>(key_size), static_cast<uint32_t>(value_size),
-                    Rows::Entry::expiry_of(client::expires_at(row.expiry))};
-    previous = std::exchange(offset, end);
-    if (count < run.size()) continue;
-    rows.entries_.insert(rows.entries_.end(), run.begin(), run.end());
-    count = 0;
+    rows.entries_.insert(rows.entries_.end(), run.begin(), entry);
+    most -= entry - run.begin();
   }
-  rows.entries_.insert(rows.entries_.end(), run.begin(), run.begin() + count);
 }
 
 }  // namespace roamtree

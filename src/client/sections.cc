@@ -18,6 +18,7 @@ Section& Sections::add() {
   if (spare_.empty()) return *all_.emplace_back(std::make_unique<Section>());
   Section& section = *spare_.back();
   spare_.pop_back();
+  section.calls.bytes.clear();
   return section;
 }
 
@@ -31,8 +32,7 @@ void Sections::note_ended(Section& section, uint32_t count) {
   if (section.open > 0) return;
   if (section.first_number.uses_session) sessions_.close(section.first_number);
   section.due = kNever;
-  section.calls.bytes.clear();
-  if (spare_.size() >= kMostSectionsKept) section.calls.bytes.shrink_to_fit();
+  if (spare_.size() >= kMostSectionsKept) std::string().swap(section.calls.bytes);
   spare_.push_back(&section);
   if (spare_.size() == all_.size()) next_due_ = kNever;
 }

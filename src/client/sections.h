@@ -43,10 +43,10 @@ struct Section {
   Duration attempt_timeout{};
   // What its calls are named by.
   uint64_t drawn = 0;
-  OutgoingCalls calls;
   // Holds a number of the session that is below those of all its writes, so that none of them is
   // acknowledged. Its date is theirs.
   OpenWrite first_number;
+  OutgoingCalls calls;
 
   // The rest is of use only until it is posted: how long its least and its most patient call wait
   // for this attempt, and the places in the windows for reads and for writes.

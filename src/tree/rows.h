@@ -72,6 +72,9 @@ class PackedRowReader {
 
   // False at the end, or at the first malformed row.
   [[gnu::always_inline]] bool next(Packed& row) {
+    if (take_short(row)) [[likely]] {
+      return true;
+    }
     if (rest_.empty() || malformed_) return false;
     uint64_t tag = 0;
     uint64_t value_size = 0;
@@ -90,6 +93,20 @@ class PackedRowReader {
   bool malformed() const { return malformed_; }
 
  private:
+  // Takes a sound row whose three sizes are one byte each, and which does not expire.
+  [[gnu::always_inline]] bool take_short(Packed& row) {
+    if (rest_.size() < sizeof(uint32_t) || malformed_) return false;
+    const auto sizes = load<uint32_t>(rest_.data());
+    const size_t shared = sizes & 0xff;
+    const size_t suffix_size = sizes >> 9 & 0x7f;
+    const size_t size = suffix_size + (sizes >> 16 & 0xff);
+    if ((sizes & 0x808180) != 0 || shared > key_size_ || 3 + size > rest_.size()) return false;
+    row = {shared, suffix_size, {rest_.data() + 3, size}};
+    rest_.remove_prefix(3 + size);
+    key_size_ = shared + suffix_size;
+    return true;
+  }
+
   // Most are one byte long.
   [[gnu::always_inline, gnu::flatten]] bool take_size(uint64_t& size) {
     if (rest_.empty() || (rest_.front() & 0x80) != 0) [[unlikely]] {
