@@ -30,13 +30,13 @@ Gates::Gates(const Parts& parts, const WaitSettings& settings,
 }
 
 Gates::Openings Gates::ask_for_batch(Instant now) const {
-  // Near the end of a hold, every call takes the long way.
-  if (!parts_.leadership.may_serve(now) || parts_.atomic_writes.is_near_an_end()) return {};
+  if (!parts_.leadership.may_serve(now)) return {};
   return {.to_reads = is_open(Gate::kHoldEnds) || !stops_reads(parts_.clock.now()),
           .to_writes = is_open(Gate::kMark) && has_room_on_disks(parts_.leadership) &&
-                       !parts_.leadership.group().fences().may_have_old_feeder(),
+                       is_open(Gate::kRestore),
           .without_majority = is_open(Gate::kMajority),
-          .to_all_keys = is_open(Gate::kMove)};
+          .to_all_keys = is_open(Gate::kMove),
+          .confirms_all = parts_.atomic_writes.is_near_an_end()};
 }
 
 bool Gates::is_open(Gate gate) const {
@@ -51,6 +51,8 @@ bool Gates::is_open(Gate gate) const {
       return !parts_.mark_gate.is_closed() || planted(Bug::kLogMarkLate);
     case Gate::kMove:
       return !parts_.mover.holds_operations();
+    case Gate::kRestore:
+      return !parts_.leadership.group().fences().may_have_old_feeder();
     case Gate::kRun:
       break;
   }
@@ -93,17 +95,27 @@ bool Gates::stop(Gate gate, pb::Continuation& call) {
       if (!is_being_moved(call)) return false;
       move_due_ = std::min(move_due_, queue(gate).add(call));
       return true;
+    case Gate::kRestore:
+      if (!parts_.standby_gate.may_exclude(call)) return false;
+      queue(gate).add(call, parts_.standby_gate.take_ticket());
+      return true;
     case Gate::kRun:
       break;
   }
-  if (run_(call)) return false;
-  queue(gate).add(call);
-  return true;
+  const std::optional<Wait> wait = run(call);
+  if (wait) queue(gate).add(call, {}, *wait);
+  return wait.has_value();
+}
+
+// Empty if the call need not wait.
+std::optional<Wait> Gates::run(pb::Continuation& call) {
+  parts_.wait = {};
+  return run_(call) ? std::nullopt : std::optional(parts_.wait);
 }
 
 void Gates::pass(Gate first, pb::Continuation& call) {
   for (const Gate gate : std::span(kGates).subspan(static_cast<size_t>(first))) {
-    if (stop(gate, call)) return;
+    if (stop(gate, call) || gate == Gate::kRun) return;
   }
 }
 
@@ -136,6 +148,8 @@ Instant Gates::release(Gate gate, Instant now) {
       });
     case Gate::kMove:
       return release_moved(now);
+    case Gate::kRestore:
+      return release_restored();
     case Gate::kRun:
       break;
   }
@@ -158,16 +172,33 @@ Instant Gates::release_moved(Instant now) {
 
 Instant Gates::run_again() {
   const uint64_t rejected = parts_.responder.rejections();
-  const Instant wake = queue(Gate::kRun).retry(run_);
+  AwaitedCounts counts;
+  counts[Awaited::kLoads] = parts_.leadership.nodes().loads_completed();
+  counts[Awaited::kErasures] = parts_.expirer.finished_leaves();
+  const Instant wake = queue(Gate::kRun).wake(counts, std::bind_front(&Gates::run, this));
   if (parts_.responder.rejections() != rejected) parts_.leadership.nodes().note_abandoned_wait();
   return wake;
 }
 
+Instant Gates::release_restored() {
+  WaitQueue& waiting = queue(Gate::kRestore);
+  if (waiting.size() == 0) return kNever;
+  StandbyGate& standby = parts_.standby_gate;
+  bool has_released = false;
+  const Instant wake = waiting.run_confirmed(standby.cleared(), [&](pb::Continuation& write) {
+    if (standby.excludes(write)) return parts_.responder.reject(write, pb::Reply::STANDBY);
+    pass(Gate::kMove, write);
+    has_released = true;
+  });
+  // A write that goes on may have joined a queue whose turn is over.
+  return has_released ? parts_.clock.now() : std::min(wake, standby.turn(parts_.clock.now()));
+}
+
 std::vector<pb::Continuation> Gates::take_all() {
-  static_assert(kGates.size() == 5, "List the new gate below.");
+  static_assert(kGates.size() == 6, "List the new gate below.");
   std::vector<pb::Continuation> waiting;
   using enum Gate;
-  for (const Gate gate : {kRun, kMove, kMark, kHoldEnds, kMajority}) {
+  for (const Gate gate : {kRun, kMove, kMark, kHoldEnds, kMajority, kRestore}) {
     std::ranges::move(queue(gate).take_all(), std::back_inserter(waiting));
   }
   return waiting;

@@ -22,28 +22,27 @@ class Reader {
  public:
   Reader(const Leadership& leadership, Responder& responder, walk::Walker& walker,
          MirrorService& mirror_service, Expirer& expirer, ProvisionalAnswers& provisional,
-         const Clock& clock, Counters& counters, PeerId self, uint32_t scan_window_bytes)
+         Wait& wait, const Clock& clock, Counters& counters, PeerId self,
+         uint32_t scan_window_bytes)
       : leadership_(leadership),
         responder_(responder),
         walker_(walker),
         mirror_service_(mirror_service),
         expirer_(expirer),
         provisional_(provisional),
+        wait_(wait),
         clock_(clock),
         counters_(counters),
         self_(self),
         scan_window_bytes_(scan_window_bytes) {}
 
-  // `place` is that of the key, if it is known.
-  bool look_up(pb::Continuation& continuation, const group::OwnedBranch& owned, tree::Place place,
-               Instant now);
+  bool look_up(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
   bool fetch(pb::Continuation& continuation, const group::OwnedBranch& owned);
   bool inspect(pb::Continuation& continuation, const group::OwnedBranch& owned);
   bool tell_used_dates(pb::Continuation& continuation, const group::OwnedBranch& owned);
   // If a scan has sent some rows and must then wait, this also returns false, with its cursor moved
   // on.
-  bool scan(pb::Continuation& continuation, const group::OwnedBranch& owned, tree::Place place,
-            Instant now);
+  bool scan(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
   bool count(pb::Continuation& continuation, const group::OwnedBranch& owned);
   // At the top branch's home: sends the continuation on to the group that owns its key.
   bool route(pb::Continuation& continuation, const group::OwnedBranch& top);
@@ -57,6 +56,7 @@ class Reader {
  private:
   Progress sweep_leaves(walk::Sweep sweep, uint32_t age_ms, const group::OwnedBranch& owned,
                         tree::Place place, std::string& packed);
+  const tree::Node* if_loaded(const tree::Node* node);
   std::optional<tree::Row> shown(std::optional<tree::Row> row) const;
   const tree::Node* leaf_after(const tree::Node& leaf, const group::OwnedBranch& owned,
                                Position at) const;
@@ -76,6 +76,7 @@ class Reader {
   MirrorService& mirror_service_;
   Expirer& expirer_;
   ProvisionalAnswers& provisional_;
+  Wait& wait_;
   const Clock& clock_;
   Counters& counters_;
   const PeerId self_;

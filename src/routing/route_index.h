@@ -7,7 +7,6 @@
 #pragma once
 
 #include <absl/numeric/int128.h>
-#include <endian.h>
 
 #include <algorithm>
 #include <array>
@@ -47,7 +46,8 @@ class RouteIndex {
     return value;
   }
 
-  // The same for up to kMost keys. Their searches go in step, so that they wait for memory together.
+  // The same for up to kMost keys. Their searches go in step, so that they wait for memory
+  // together.
   template <size_t kMost>
   void find_all(std::span<const std::string_view> keys, std::optional<Value>* values) const {
     std::array<absl::uint128, kMost> heads;
@@ -55,7 +55,8 @@ class RouteIndex {
     std::array<bool, kMost> has_head;
     const size_t count = std::min(keys.size(), kMost);
     for (size_t each = 0; each < count; each++) {
-      has_head[each] = !keys[each].empty() && (prefix_.empty() || keys[each].starts_with(prefix_));
+      has_head[each] =
+          !keys[each].empty() && (prefix_.empty() || tree::begins_with(keys[each], prefix_));
       heads[each] = has_head[each] ? head_of(keys[each]) : 0;
     }
     // A binary search without branches, which would be mispredicted.
@@ -98,15 +99,8 @@ class RouteIndex {
   }
 
   absl::uint128 head_of(std::string_view key) const {
-    key.remove_prefix(prefix_.size());
-    std::array<char, sizeof(absl::uint128)> padded{};
-    const char* bytes = key.data();
-    if (key.size() < padded.size()) {
-      std::ranges::copy(key, padded.begin());
-      bytes = padded.data();
-    }
-    return absl::MakeUint128(be64toh(tree::load<uint64_t>(bytes)),
-                             be64toh(tree::load<uint64_t>(bytes + sizeof(uint64_t))));
+    return absl::MakeUint128(tree::word_at(key, prefix_.size()),
+                             tree::word_at(key, prefix_.size() + sizeof(uint64_t)));
   }
 
   std::string prefix_;

@@ -21,7 +21,9 @@ struct Message {
   const pb::Continuation& continuation() const { return only(shown.continuations()); }
   // It may be a provisional one (src/walk/witnesses.h). A flat answer has a scan's rows as `value`.
   const pb::Reply& reply() const { return only(shown.replies()); }
+  bool is_call() const { return !shown.continuations().empty(); }
   bool is_reply() const { return !shown.replies().empty(); }
+  bool is_confirmed_reply() const { return is_reply() && packet.provisional().empty(); }
   const pb::ReplicaMessage& replication() const { return only(packet.replication()); }
   const pb::MoveMessage& move() const { return only(packet.moves()); }
   const pb::ControlMessage& control() const { return only(packet.control()); }
