@@ -23,10 +23,12 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "net/section.h"
 #include "proto/walk.pb.h"
 #include "walk/ranges.h"
 
@@ -39,11 +41,17 @@ struct CheckSettings {
   size_t max_waiting_bytes = 10 << 20;
 };
 
-// One read, or several of a client's flat reads that arrived together and wait as one.
+// One read, or several flat reads that arrived together and wait as one.
 struct CheckedRead {
+  // Empty for flat reads, but while one of them is inflated.
   pb::Continuation continuation;
-  // Set for flat reads. It is the client's record of them, and the continuation is then empty.
+  // At a client, its own record of those.
   void* flat_reads = nullptr;
+  // At a relay, the section that they came in, which has no calls here, and their bytes.
+  std::optional<net::CallSection> section;
+  std::string calls;
+  // Whether a relay's answer to the continuation must offer the caller a mirror.
+  bool must_offer = false;
   // Not DONE if one of its checks failed.
   pb::Reply::Status status = pb::Reply::DONE;
   // The number of the last check that had left when the read arrived.
@@ -71,9 +79,9 @@ class Checks {
 
   // Takes the continuation, unless too much is waiting already.
   bool join(pb::Continuation& read, std::span<const Need> needs);
-  // The same for flat reads, in three steps between which no check may leave. `join` returns false
-  // if the check has no room.
-  Read& begin_read();
+  // The same for flat reads, in three steps between which no check may leave. `begin_read` returns
+  // null if there is no room for so many bytes, and `join` false if the check has no room.
+  Read* begin_read(size_t bytes);
   bool join(Read& read, std::span<const Need> needs, Policy policy, uint32_t timeout_ms);
   void end_joining(Read& read);
   // Asks for a leaf that no read is waiting for yet.

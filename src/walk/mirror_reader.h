@@ -39,15 +39,14 @@ class MirrorReader {
 
   // Takes the continuation, unless the choice is to ship it.
   Choice take(pb::Continuation& read);
-  // The same choice for a relay's flat read, which is counted if it is to be shipped. Otherwise it must be
-  // inflated and given to `take`. Reads need not be put to this unless `may_fetch_any`.
-  bool chooses_to_ship(Policy policy, Position at);
-  bool may_fetch_any(Policy policy) const;
-  // The choice for a client's flat read. Unless it is to ship the read, the client must have that
-  // join the checks for `needs`.
+  // The same choice for a flat read, which need not be put to it unless `may_fetch_any`. If the
+  // read is not to be shipped, it must join the checks for `needs`.
   Move plan(Policy policy, const net::FlatCall& read, GroupId group, Needs& needs);
+  bool may_fetch_any(Policy policy) const;
   // Answers one of those reads whole, or returns false. The answer is valid until the next.
   bool answer(const Checks::Read& checked, const net::FlatCall& read, net::FlatAnswer& answer);
+  // At a relay, draws whether an answer should carry an offer, which a flat one cannot.
+  bool is_offer_due(Policy policy);
   // Returns false if the read must be shipped after all, from wherever it has got to.
   bool answer(Checks::Read& read);
   // Takes note of the offer in a reply, which may be on its way to another process.
