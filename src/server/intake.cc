@@ -109,7 +109,7 @@ void Intake::admit(const Source& source, net::CallSection& section) {
   const bool is_to_relay = header.way == net::CallHeader::Way::kToRelay;
   if (source.is_backlogged ||
       !admission_.try_admit(section.owners_priority, /*is_costly=*/false, section.count())) {
-    if (!is_to_relay) homes_.load_meter().note_refused_demand(header.demand);
+    if (!is_to_relay) homes_.load_meter().note_refusals(section.count(), header.demand);
     return homes_.walker().refuse(section, pb::Reply::OVERLOADED);
   }
   if (!found.may_stay_flat) {
