@@ -3,20 +3,47 @@
 #include <sys/eventfd.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <iterator>
+#include <vector>
+
+#include "client/callback_run.h"
+
 namespace roamtree::c {
+namespace {
+
+// The latest results of this thread's run of callbacks, which are all for one queue.
+struct Gathered {
+  std::shared_ptr<Queue> queue;
+  std::vector<std::unique_ptr<OwnedResult>> results;
+};
+// A bare pointer, since calls may be made after a thread's objects have been destroyed.
+constinit thread_local Gathered* gathered = nullptr;
+
+}  // namespace
 
 Queue::~Queue() {
   if (fd_ >= 0) close(fd_);
 }
 
-void Queue::push(std::unique_ptr<OwnedResult> result) {
+void Queue::push(const std::shared_ptr<Queue>& queue, std::unique_ptr<OwnedResult> result) {
+  if (gathered != nullptr && gathered->queue != queue) add_gathered();
+  if (gathered == nullptr) gathered = new Gathered{queue};
+  gathered->results.push_back(std::move(result));
+  CallbackRun::end_with(add_gathered);
+}
+
+void Queue::add_gathered() {
+  const std::unique_ptr<Gathered> taken(std::exchange(gathered, nullptr));
+  Queue& queue = *taken->queue;
   {
-    const std::scoped_lock lock(mutex_);
-    results_.push_back(std::move(result));
-    if (results_.size() > 1) return;
-    if (fd_ >= 0) eventfd_write(fd_, 1);
+    const std::scoped_lock lock(queue.mutex_);
+    const bool was_empty = queue.results_.empty();
+    std::ranges::move(taken->results, std::back_inserter(queue.results_));
+    if (!was_empty) return;
+    if (queue.fd_ >= 0) eventfd_write(queue.fd_, 1);
   }
-  has_results_.notify_all();
+  queue.has_results_.notify_all();
 }
 
 size_t Queue::take(std::span<roamtree_result*> results, int32_t wait_ms) {

@@ -23,11 +23,14 @@ class Queue {
  public:
   ~Queue();
 
-  void push(std::unique_ptr<OwnedResult> result);
+  // In a run of callbacks, the results are added together at its end (client/callback_run.h).
+  static void push(const std::shared_ptr<Queue>& queue, std::unique_ptr<OwnedResult> result);
   size_t take(std::span<roamtree_result*> results, int32_t wait_ms);
   int fd();
 
  private:
+  static void add_gathered();
+
   std::mutex mutex_;
   std::condition_variable has_results_;
   std::deque<std::unique_ptr<OwnedResult>> results_;

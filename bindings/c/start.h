@@ -21,12 +21,15 @@ struct Completion {
   std::shared_ptr<Queue> queue;
   uint64_t tag;
 
-  void operator()(Result result) const { (*this)(Explanation{std::move(result)}); }
+  void operator()(Result result) const {
+    Queue::push(queue, std::make_unique<OwnedResult>(tag, std::move(result)));
+  }
   void operator()(Watched ended) const {
-    queue->push(std::make_unique<OwnedResult>(tag, std::move(ended)));
+    Queue::push(queue, std::make_unique<OwnedResult>(tag, std::move(ended)));
   }
   void operator()(Explanation ended) const {
-    queue->push(std::make_unique<OwnedResult>(tag, std::move(ended.result), std::move(ended.path)));
+    Queue::push(queue,
+                std::make_unique<OwnedResult>(tag, std::move(ended.result), std::move(ended.path)));
   }
 };
 

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/prefetch.h"
+#include "client/callback_run.h"
 #include "client/engine.h"
 #include "client/row_unpacker.h"
 #include "walk/flat_calls.h"
@@ -118,6 +119,7 @@ bool FlatCalls::take_answers(std::string_view fields) {
   if (!has_any) return are_whole;
   // Once for all the callbacks. What runs between them takes no lock.
   const net::Idle idle;
+  const CallbackRun callbacks;
   Run run;
   net::for_each_answer_section(fields, [&](const net::AnswerSection& section) {
     for (net::AnswerReader reader(section.answers); reader.next(answer);) {
@@ -133,6 +135,7 @@ void FlatCalls::read_mirrors(walk::CheckedRead& checked) {
   walk::Walker& walker = engine_.walker_;
   const net::AnswerHeader header{.era = engine_.transport_.era()};
   const net::Idle idle;
+  const CallbackRun callbacks;
   Run run;
   net::FlatCall read;
   net::FlatAnswer answer;

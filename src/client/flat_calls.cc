@@ -158,13 +158,19 @@ size_t FlatCalls::launch_next(net::CallReader& reader, Instant now) {
   while (count < places.size() && ahead.next(call)) places[count++] = call.position();
   routing::Routes::Owners owners;
   engine_.walker_.routes().find_all(std::span(places).first(count), owners);
+  walk::Ranges::Found ranges{};
+  if (may_fetch_)
+    engine_.walker_.mirror_reader().ranges().find_all(std::span(places).first(count), ranges);
 
   PendingCalls& pending_calls = engine_.pending_calls_;
   const bool is_possible = are_possible();
-  for (const std::optional<routing::Owner>& owner : std::span(owners).first(count)) {
+  for (size_t index = 0; index < count; index++) {
     RT_CHECK(reader.next(call));
     if (FlatSlot* slot = pending_calls.find_unlaunched(call.call)) {
-      if (is_possible && owner && launch(*slot, call, reader.last(), *owner, now)) continue;
+      if (is_possible && owners[index] &&
+          launch(*slot, call, reader.last(), {*owners[index], ranges[index]}, now)) {
+        continue;
+      }
       inflate(*slot);
     }
     engine_.launching_.push_back(pending_calls.serial_of(call.call));
@@ -174,13 +180,13 @@ size_t FlatCalls::launch_next(net::CallReader& reader, Instant now) {
 
 // Returns false if the call must wait, or cannot go the usual way.
 bool FlatCalls::launch(FlatSlot& slot, FlatCall& call, std::string_view bytes,
-                       const routing::Owner& owner, Instant now) {
+                       const Whereabouts& where, Instant now) {
   if (slot.timeout <= 0ns || engine_.abandoned_writes_.may_hold_up(call)) return false;
   Section* section =
-      may_fetch_ && !call.is_write() ? section_in_mirrors(call, owner, slot.timeout, now) : nullptr;
+      may_fetch_ && !call.is_write() ? section_in_mirrors(call, where, slot.timeout, now) : nullptr;
   RequestId made_id;
   if (section == nullptr) {
-    section = section_for(owner, walk::Move::kShip, slot.timeout, now);
+    section = section_for(where.owner, walk::Move::kShip, slot.timeout, now);
     if (section == nullptr || !has_room(*section, call)) return false;
     if (call.is_write() && !identify(*section, slot, call, made_id)) return false;
   }
@@ -197,14 +203,15 @@ bool FlatCalls::launch(FlatSlot& slot, FlatCall& call, std::string_view bytes,
 }
 
 // Fetch or ship. Returns null if the read is to be shipped.
-Section* FlatCalls::section_in_mirrors(const FlatCall& read, routing::Owner owner, Duration timeout,
-                                       Instant now) {
+Section* FlatCalls::section_in_mirrors(const FlatCall& read, const Whereabouts& where,
+                                       Duration timeout, Instant now) {
   walk::Walker& walker = engine_.walker_;
   const Policy policy = engine_.settings_.options.policy;
   walk::MirrorReader::Needs needs;
-  const walk::Move move = walker.mirror_reader().plan(policy, read, owner.group, needs);
+  const walk::Move move =
+      walker.mirror_reader().plan(policy, read, where.owner.group, where.range, needs);
   if (move == walk::Move::kShip) return nullptr;
-  Section* section = section_for(owner, move, timeout, now);
+  Section* section = section_for(where.owner, move, timeout, now);
   const uint32_t timeout_ms = stated_ms(section->most_patience);
   return walker.checks().join(*section->checked, needs, policy, timeout_ms) ? section : nullptr;
 }

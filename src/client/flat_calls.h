@@ -31,6 +31,7 @@
 #include "net/answer_section.h"
 #include "routing/routes.h"
 #include "walk/policy.h"
+#include "walk/ranges.h"
 
 namespace roamtree::client {
 
@@ -76,12 +77,18 @@ class FlatCalls {
     std::array<uint32_t, 3> counts{};
   };
 
+  // What is known of a call's key. The range is null unless a mirror of it has been offered.
+  struct Whereabouts {
+    routing::Owner owner;
+    walk::Range* range;
+  };
+
   bool are_possible() const;
   FlatSlot* start(net::FlatCall call, Timeout timeout, Client::Callback& done);
   size_t launch_next(net::CallReader& reader, Instant now);
-  bool launch(FlatSlot& slot, net::FlatCall& call, std::string_view bytes,
-              const routing::Owner& owner, Instant now);
-  Section* section_in_mirrors(const net::FlatCall& read, routing::Owner owner, Duration timeout,
+  bool launch(FlatSlot& slot, net::FlatCall& call, std::string_view bytes, const Whereabouts& where,
+              Instant now);
+  Section* section_in_mirrors(const net::FlatCall& read, const Whereabouts& where, Duration timeout,
                               Instant now);
   Section* section_for(routing::Owner owner, walk::Move move, Duration timeout, Instant now);
   Section* open_section(GroupId group, walk::Move move, Instant now);

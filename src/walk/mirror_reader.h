@@ -41,8 +41,10 @@ class MirrorReader {
   Choice take(pb::Continuation& read);
   // The same choice for a flat read, which need not be put to it unless `may_fetch_any`. If the
   // read is not to be shipped, it must join the checks for `needs`.
-  Move plan(Policy policy, const net::FlatCall& read, GroupId group, Needs& needs);
+  Move plan(Policy policy, const net::FlatCall& read, GroupId group, Range* range, Needs& needs);
   bool may_fetch_any(Policy policy) const;
+  // For `plan`, which is given the range at the read's position, or null.
+  Ranges& ranges() { return ranges_; }
   // Answers one of those reads whole, or returns false. The answer is valid until the next.
   bool answer(const Checks::Read& checked, const net::FlatCall& read, net::FlatAnswer& answer);
   // At a relay, draws whether an answer should carry an offer, which a flat one cannot.
@@ -53,7 +55,7 @@ class MirrorReader {
   void take_offer(pb::Reply& reply);
 
  private:
-  Choice choose_at(Policy policy, Position at, GroupId group, Needs& needs,
+  Choice choose_at(Policy policy, Position at, GroupId group, Range* range, Needs& needs,
                    const tree::Node*& leaf);
   Choice plan_scan(Policy policy, Sweep scan, size_t sent_bytes, const tree::Node* leaf,
                    Needs& needs);

@@ -11,8 +11,10 @@
 
 #include <absl/container/btree_map.h>
 
+#include <array>
 #include <limits>
 #include <memory>
+#include <span>
 #include <string>
 
 #include "base/clock.h"
@@ -107,6 +109,10 @@ class Ranges {
 
   // Null unless a range covers the position. It is valid until ranges are next added or forgotten.
   Range* find(Position at);
+  // The same for several, which is quicker than one by one.
+  static constexpr size_t kMostFoundAtOnce = 16;
+  using Found = std::array<Range*, kMostFoundAtOnce>;
+  void find_all(std::span<const Position> places, Found& found);
   // What the policy needs to know of a range, for a read of `leaf`, which is null if it is not
   // held.
   Access describe(const Range& range, const Mirror::Leaf* leaf) const;

@@ -67,7 +67,10 @@ bool SectionRelay::keep_for_mirrors(const net::CallSection& section, const net::
                                     CheckedRead*& checked) {
   const auto policy = static_cast<Policy>(section.header.policy);
   MirrorReader::Needs needs;
-  if (mirror_reader_.plan(policy, read, section.header.group, needs) == Move::kShip) return false;
+  Range* range = mirror_reader_.ranges().find(read.position());
+  if (mirror_reader_.plan(policy, read, section.header.group, range, needs) == Move::kShip) {
+    return false;
+  }
   if (checked == nullptr) {
     checked = checks_.begin_read(sizeof(CheckedRead) + section.calls.size());
     if (checked == nullptr) return false;
