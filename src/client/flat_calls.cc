@@ -15,7 +15,7 @@ namespace {
 using net::CallHeader;
 using net::FlatCall;
 
-// Their slots then take 16 MiB. While this many calls are pending, new ones are objects.
+// Their slots then take 8 MiB. While this many calls are pending, new ones are objects.
 const Bound kMostFlatCalls{"flat calls of a client", 64 << 10, /*least=*/0};
 // More than a busy client starts in a turn. A larger buffer is not kept.
 constexpr size_t kMostUnlaunchedBytesKept = 1 << 20;

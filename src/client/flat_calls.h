@@ -53,7 +53,8 @@ class FlatCalls {
   void launch(size_t bytes);
   // Takes an attempt of a PendingCall that is being shipped, unless it has no flat spelling.
   bool post(const pb::Continuation& attempt, PeerId server);
-  // Call this after the turn's last `post`.
+  // Hands those to the transport. Call it before any link can change, since a write's doubt is
+  // tied to the link that it was to leave by.
   void flush();
 
   // Takes the sections of answers among a packet's fields. False if one is malformed.
