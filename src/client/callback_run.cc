@@ -6,7 +6,8 @@ namespace roamtree {
 namespace {
 
 constinit thread_local int open_runs = 0;
-constinit thread_local void (*end_of_run)() = nullptr;
+using Ending = void (*)();
+constinit thread_local Ending end_of_run = nullptr;
 
 }  // namespace
 
