@@ -227,7 +227,8 @@ TEST_F(Flat, AnAttemptThatWasMadeForALinkLeavesByNoOther) {
   engine.link_closed(first.link, /*ever_connected=*/false);
   engine.abandon_calls();
   EXPECT_EQ(results.at(0).outcome, Outcome::kRefused);
-  tell_directory(kNewestFeatureLevel, 1);
+  // Long enough for the server to be dialled again.
+  clock.elapsed += 900ms;
   EXPECT_THAT(sent_within(1s), IsEmpty());
 }
 
