@@ -52,17 +52,22 @@ These were not timed alone. In the relay's profiles `memmove` fell from 0.22 µs
 - **A larger cache for each thread in jemalloc,** for the buffers of packets. The allocator had 2.3% of the servers without it, and 2.5% with it.
 - **No checksum inside TLS** at the sender too. It would save about 0.02 µs a hop, and needs a new greeting.
 
-## The spinner and the sending thread stay
+## The spinner and the sending thread
 
-We had expected to delete both. Three servers shared five cores, with a round trip of 2 ms, a gap of 5 ms, and 450,000 calls a second.
+We had expected to delete both. Three servers shared five cores, with a round trip of 2 ms and a gap of 5 ms. Each cell lists its runs, which were taken in turn.
 
-| Two runs each | Servers' µs a call | p50, ms | p99, ms |
-|---|---|---|---|
-| Both | 4.4, 4.9 | 28, 33 | 39, 62 |
-| Without the spinner | 3.5, 3.8 | 29, 32 | 65, 95 |
-| Without either | 4.1, 3.9 | 41, 34 | 84, 123 |
+| Calls a second | | Servers' µs a call | p50, ms | p99, ms |
+|---|---|---|---|---|
+| 450,000 | Both | 4.4, 4.9 | 28, 33 | 39, 62 |
+| | Without the spinner | 3.5, 3.8 | 29, 32 | 65, 95 |
+| | Without either | 4.1, 3.9 | 41, 34 | 84, 123 |
+| 550,000 | Both | 3.9, 3.9, 3.8 | 441, 29, 29 | 3,020, 72, 87 |
+| | Without the spinner | 2.9, 3.1, 2.9 | 29, 31, 29 | 84, 72, 103 |
+| | Without the thread | 3.8, 3.7, 3.9 | 29, 28, 30 | 99, 71, 100 |
+| | Without either | 2.9, 3.3, 3.1 | 29, 39, 33 | 50, 123, 135 |
 
-A fleet had shown [the same order](cost-of-a-turn.md#keeping-the-core). Encrypting and sending are a larger part of a loop now than before.
+The one run that collapsed was not traced. The thread stays: it costs no CPU that shows, the median was lower with it in four of five pairs without the spinner, and [a fleet](cost-of-a-turn.md#keeping-the-core) showed its gain too.
+The spinner costs three tenths more CPU, of cores that were idle. It seemed to shorten the tail in the first series, and hardly in the second. It is meant for machines whose idle cores are slow to wake, so it stays until a fleet has run without it.
 
 ## What stands in the way
 
