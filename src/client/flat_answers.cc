@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/prefetch.h"
+#include "client/callback_run.h"
 #include "client/engine.h"
 #include "client/row_unpacker.h"
 #include "walk/flat_calls.h"
@@ -117,6 +119,7 @@ bool FlatCalls::take_answers(std::string_view fields) {
   if (!has_any) return are_whole;
   // Once for all the callbacks. What runs between them takes no lock.
   const net::Idle idle;
+  const CallbackRun callbacks;
   Run run;
   net::for_each_answer_section(fields, [&](const net::AnswerSection& section) {
     for (net::AnswerReader reader(section.answers); reader.next(answer);) {
@@ -132,6 +135,7 @@ void FlatCalls::read_mirrors(walk::CheckedRead& checked) {
   walk::Walker& walker = engine_.walker_;
   const net::AnswerHeader header{.era = engine_.transport_.era()};
   const net::Idle idle;
+  const CallbackRun callbacks;
   Run run;
   net::FlatCall read;
   net::FlatAnswer answer;
@@ -166,6 +170,7 @@ void FlatCalls::take_answer(const net::AnswerHeader& header, const net::FlatAnsw
   if (slot->section != run.section) {
     settle(run);
     run.section = slot->section;
+    prefetch<sizeof(Section)>(run.section);
   }
   run.is_congested |= header.congested != 0;
   run.counts[raw(slot->heading)]++;
