@@ -1,7 +1,7 @@
 # One list of gates before a home
 
 **Decision.** All that can keep a call from running at its home is one ordered list, in `home/gates.h`: the ends of holds, the
-majority, a mark, a move, and what the run itself meets (pins, cold nodes, a full log). Each gate answers two questions: whether it is
+majority, a mark, a move, and what the run itself meets (pins, cold nodes, a full log, a standby's fence). Each gate answers two questions: whether it is
 open to every call, and if not, whether it holds this one. The first can be asked once for a batch. `home/` keeps what a call passes,
 and the leader's other jobs are in its subfolders. Behaviour did not change.
 
