@@ -2,8 +2,8 @@
 
 **Decision.** A home runs a packet's flat calls as views: it asks [its gates](gates.md) once, finds sixteen places at a time, writes answers straight into the buffer that is sent, and logs a write with its return address.
 A call stays flat while it waits for a majority or for a node. For anything else it is inflated into a continuation, and goes on as before. The `Reader`'s and the `Writer`'s rules take views, so both spellings share them.
-At 300,000 calls a second of `onsale`, the home's process spends 1.5 to 1.6 µs on a call, where 9b24df91 spent 2.5 to 2.9. One home with a core has served 600,000.
-**The aim of twice the prototype was missed:** that spent 0.55 to 0.64 in the same runs.
+At 300,000 calls a second of `onsale`, the home's process spends 1.45 to 1.60 µs on a call, where 9b24df91 spent 2.27 to 2.42. One home with a core has served 600,000.
+**The aim of twice the prototype was missed:** that spent 0.56 to 0.60 in the same runs.
 
 ## The problem
 
@@ -34,6 +34,16 @@ Compilers shared the machine, and one program's figure varied by a quarter betwe
 | Batches at the home, and a flat client | 1.97 | 1.84 | 2.77, and served all |
 | The rest below but for the last, with fewer copies of packets and quicker reads of cold nodes | 1.52 | 1.56 | |
 | The prototype | 0.55 | 0.64 | |
+
+With every step, and a quiet machine, in three alternating runs:
+
+| Program | The home | All three servers | p50, in ms |
+|---|---|---|---|
+| 9b24df91 | 2.27, 2.42, 2.42 | 4.63, 4.86, 4.81 | 28 |
+| Now | 1.45, 1.60, 1.55 | 3.22, 3.25, 3.33 | 22 |
+| The prototype | 0.60, 0.60, 0.56 | | |
+
+Offered 900,000 a second on the crowded machine, which overloaded the clients too, 9b24df91 served 459,000, 310,000 and 486,000. This served 430,000, 594,000 and 766,000. Both failed many calls.
 
 The smaller steps were below the noise of such runs. These are from `tree_bench`, or are shares of the home's profile.
 

@@ -3,7 +3,7 @@
 **Decision.** A leaf that a read waits for is logged in the same turn, 128 leaves to an entry and four entries at a time. Each such leaf has a number, and the read sleeps until
 the erasures have reached it. A read that waits for a node likewise sleeps until a load has completed. A sweep takes up to 128 leaves where it took 32.
 When three million holds ended together beside 300,000 calls a second, the slowest call took 67 to 164 ms, where it took 373 to 1,437 without this.
-**At 500,000 it took 227 to 1,033 ms, and so missed the aim of 200.** 9b24df91 took 2,578 to 3,122.
+**At 500,000 it took 68 to 1,033 ms, and met the aim of 200 in only two runs of six.** 9b24df91 took 1,764 to 3,122.
 A row is still there until its erasure has been applied, so nothing changed in what a read may see.
 
 ## The problem
@@ -29,13 +29,13 @@ To gain there, a wait must name its key.
 Four servers with a core each, four clients, 4 million keys, and `roamtree-bench hold --holds 3000000 --spread 1` ending in the middle of ten seconds of `onsale` at 300,000 a second. Other work shared the machine's other cores.
 No call failed, and no answer was wrong.
 
-| Program | The slowest call of each run, in ms | The same at 500,000 a second |
-|---|---|---|
-| 9b24df91 | 765, 265, 79 | 2,812, 3,122, 2,578 |
-| With flat calls | 373, 1,437, 1,207 | |
-| With flat calls, and this | 67, 77, 164, 67 | 227, 1,033, 377 |
+| Program | The slowest call of each run, in ms | The same at 500,000 a second | And once the machine was quiet |
+|---|---|---|---|
+| 9b24df91 | 765, 265, 79 | 2,812, 3,122, 2,578 | 2,046, 1,764 |
+| With flat calls | 373, 1,437, 1,207 | | |
+| With flat calls, and this | 67, 77, 164, 67 | 227, 1,033, 377 | 68, 220, 96 |
 
 The runs alternated. The first of the last row was made before the last few changes to the batch. Larger entries and the waking were not measured apart.
 9b24df91 did well in one run. My guess is that its sweep happened to stay ahead of the reads.
 
-At 500,000 the slowest writes took 123 to 673 ms too, and they wait for no erasure of their own. So my guess is that the replicas' cores are then full with erasing, which every replica does for every leaf. That was not profiled.
+In the run of 68 ms the servers' cores were idle for only a sixth of the 1.5 s around the holds' end, since every replica rewrites every leaf. So my guess is that the worse runs had no time to spare.
