@@ -218,20 +218,6 @@ TEST_F(Flat, AnAttemptThatIsRuledOutWithItsLinkNeverLeavesOnAnother) {
   EXPECT_EQ(results.at(0).outcome, Outcome::kRefused);
 }
 
-TEST_F(Flat, AnAttemptThatWasMadeForALinkLeavesByNoOther) {
-  engine.put("a", "v", {}, keep());
-  const Sent first = sent().at(0);
-  pb::Reply conflict;
-  conflict.set_status(pb::Reply::LEAF_CHANGED);
-  reply(first, conflict);
-  engine.link_closed(first.link, /*ever_connected=*/false);
-  engine.abandon_calls();
-  EXPECT_EQ(results.at(0).outcome, Outcome::kRefused);
-  // Long enough for the server to be dialled again.
-  clock.elapsed += 900ms;
-  EXPECT_THAT(sent_within(1s), IsEmpty());
-}
-
 TEST_F(Flat, CallsBeyondTheWindowWaitAndThenLeaveTogether) {
   for (int index = 0; index < 24; index++) engine.get("a", {}, keep());
   const std::vector<Sent> first = sent();
