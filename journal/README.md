@@ -82,6 +82,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [bad-seconds-on-fleets](bad-seconds-on-fleets.md) | Traced calls, faults at the peak, and the figures of 0.7.0 |
 | [slow-relays](slow-relays.md) | Clients leave a slow relay within two seconds |
 | [flat-calls](flat-calls.md) | Calls on one key travel in sections, and become objects only where they must |
+| [flat-client](flat-client.md) | A call is a slot at its client, and becomes an object in place |
 | [sending-thread](sending-thread.md) | A second thread writes a busy server's packets |
 | [cost-of-a-turn](cost-of-a-turn.md) | The waits of a relayed call, links that take turns, and spinning |
 | [a-busy-link-looks-clogged](a-busy-link-looks-clogged.md) | Reads were refused on a link with no queue |
