@@ -13,7 +13,10 @@
 // overload. If both relays are suspected (directory.h), the client goes straight to the homes. So a
 // stale list costs time, and never an answer.
 //
-// See journal/topology.md.
+// A client that would fill a packet to every home in each gap gains nothing by a relay, and would
+// only saturate it. So it goes straight to the homes, for as long as it is that busy.
+//
+// See journal/topology.md and journal/busy-clients-go-direct.md.
 #pragma once
 
 #include <vector>
@@ -51,11 +54,14 @@ class Relays {
   // The relay for an attempt, or kNobody if it should go straight to its home.
   PeerId relay_for(Way way) {
     if (way != Way::kUsualRelay) return way == Way::kOtherRelay ? other_ : kNobody;
-    shipped_++;
+    note_shipped(1);
     return usual_;
   }
   // For attempts that went the usual way without asking.
-  void note_shipped(uint32_t count) { shipped_ += count; }
+  void note_shipped(uint32_t count) {
+    shipped_ += count;
+    counted_ += count;
+  }
 
   // Call this in each turn, before anything is shipped. Returns whether the first relay has just
   // stalled, so that the calls which are out there should be repeated.
@@ -71,6 +77,7 @@ class Relays {
   void take_first(PeerId relay);
   PeerId draw_second();
   void leave_former_when_ready(Instant now);
+  void judge_own_packets(Instant now);
   void choose_ways();
   Duration patience() const;
 
@@ -97,6 +104,11 @@ class Relays {
   Instant went_to_second_at_{};
   // The attempts that have not yet paid for a repeat.
   uint64_t shipped_ = 0;
+
+  // The attempts since then, and whether those before would have filled packets to the homes.
+  Instant counted_since_{};
+  uint64_t counted_ = 0;
+  bool fills_packets_ = false;
 };
 
 }  // namespace roamtree::routing

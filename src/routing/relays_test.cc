@@ -20,6 +20,7 @@ class RelaysTest : public ::testing::Test {
     for (auto& server : *next.mutable_servers()) server.set_zone(server.address().substr(0, 1));
     for (const std::string& relay : addresses)
       next.mutable_topology()->add_relays(raw(server_id(relay)));
+    next.mutable_topology()->set_gap_us(5000);
     directory.update(next);
     relays.follow_directory();
   }
@@ -62,6 +63,22 @@ class RelaysTest : public ::testing::Test {
   Directory directory{transport};
   Relays relays{random, directory, transport};
 };
+
+TEST_F(RelaysTest, AClientGoesDirectWhileItWouldFillAPacketToEveryHome) {
+  list({"a:1", "b:1"});
+  const auto is_relayed_with = [&](uint32_t calls_for_each_home) {
+    for (int gap = 0; gap < 100; gap++) {
+      relays.note_shipped(3 * calls_for_each_home);
+      stalls_after(5ms);
+    }
+    return relays.relay_for(Way::kUsualRelay) != kNobody;
+  };
+  EXPECT_TRUE(is_relayed_with(50));
+  EXPECT_FALSE(is_relayed_with(70));
+  EXPECT_NE(relays.relay_for(Way::kOtherRelay), kNobody) << "for a home that it cannot reach";
+  EXPECT_FALSE(is_relayed_with(50));
+  EXPECT_TRUE(is_relayed_with(20));
+}
 
 TEST_F(RelaysTest, AClientKeepsItsRelayWhileItIsListedAndThenTakesItsReplacement) {
   list({"a:1"});
