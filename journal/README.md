@@ -109,6 +109,8 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [relays-by-price](relays-by-price.md) | Whether to go through a relay, and which |
 | [openings](openings.md) | Where the time of an opening goes, and what shortens it |
 | [openings-before-relays](openings-before-relays.md) | The first trace of an opening, in the simulator |
+| [cold-start](cold-start.md) | Where a cold start's time goes, relays that went on leading, and a crowd that was not counted |
+| [busy-clients-go-direct](busy-clients-go-direct.md) | A client that fills its own packets goes past the relays |
 | [whole-queues](whole-queues.md) | A boundary inside a queue costs every `take` a visit, and the plan now counts that |
 | [small-clusters-spread](small-clusters-spread.md) | What limits six servers: leaders are gathered only where that saves many links |
 | [three-blind-spots](three-blind-spots.md) | Demand that was cut off, loads that were priced as writes, and routes that were learnt at every timeout |

@@ -1,6 +1,7 @@
 #include "control/callers.h"
 
 #include <algorithm>
+#include <cmath>
 #include <vector>
 
 namespace roamtree::control {
@@ -8,6 +9,8 @@ namespace {
 
 // A client that is in use attaches to its relay anew in every second.
 constexpr Duration kClientLife = 2s;
+// Clients that are short of cores take turns, so that one period shows only some of a crowd.
+constexpr double kWeightOfEarlierPackets = 0.8;
 
 }  // namespace
 
@@ -64,14 +67,17 @@ const pb::CallerCounts& Callers::count(Instant now) {
     return static_cast<uint32_t>(static_cast<double>(std::exchange(total, 0)) / seconds);
   };
   uint64_t packets = 0;
-  uint64_t squares = 0;
+  double sum = 0;
+  double squares = 0;
   for (auto& [link, client] : clients_) {
     packets += client.packets;
-    squares += client.packets * client.packets;
-    client.packets = 0;
+    client.recent_packets = kWeightOfEarlierPackets * client.recent_packets +
+                            static_cast<double>(std::exchange(client.packets, 0));
+    sum += client.recent_packets;
+    squares += client.recent_packets * client.recent_packets;
   }
   // Kish's effective sample size, rounded.
-  counts_.set_clients(squares == 0 ? 0 : (packets * packets + squares / 2) / squares);
+  counts_.set_clients(packets == 0 ? 0 : std::lround(sum * sum / squares));
   counts_.set_attached(
       std::ranges::count_if(clients_, [](const auto& entry) { return entry.second.is_attached; }));
   counts_.set_packets_per_s(take_rate(packets));

@@ -43,6 +43,8 @@ class Callers {
     Instant heard_at{};
     // In this period.
     uint64_t packets = 0;
+    // In the last several, the older ones counting less.
+    double recent_packets = 0;
     uint64_t told_version = 0;
     bool is_attached = false;
   };

@@ -196,9 +196,11 @@ void ReplicaReconciler::return_leadership(replica::Replica& replica, Assignment&
     assignment.recent_handovers = 0;
   }
   // A hand-over in the middle of a surge would send every request that waits here round again, or
-  // else leave the group without a leader for several of the other server's long turns.
+  // else leave the group without a leader for several of the other server's long turns. But a relay
+  // may be saturated just because it still leads, and it then delays all the calls of its clients.
   const bool is_surge =
-      slow_server_detector_.is_saturated(self_) || slow_server_detector_.is_saturated(wanted);
+      (slow_server_detector_.is_saturated(self_) && !directory_.is_relay(self_)) ||
+      slow_server_detector_.is_saturated(wanted);
   const int doublings = is_surge ? kMostDoublings : assignment.recent_handovers;
   if (now - assignment.caught_up_since < settings_.hand_over_delay * (1 << doublings)) return;
   // The next leader would count the silence afresh.
