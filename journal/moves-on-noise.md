@@ -26,7 +26,7 @@ On one machine at 1.4M, one pair of runs had medians of 2.7 / 4.0 ms before and 
 
 `BusyServers.ComeToRestNearTheirCapacity` holds the plan to two moves in two seconds, at 60% of the servers' time.
 In its first form it failed for 10 seeds of 30. It looked after two seconds, while the plan was still making small corrections. And a fifth of its calls wrote, which the plan counts at every replica and the story charged only at the home, so the plan saw loads of 0.96.
-With reads alone, 12 seeds made 1 to 11 moves in the first two seconds, up to 4 in each of the next two such spans, and none from the eighth second to the twelfth. The story now looks then.
+With reads alone, 12 seeds made 1 to 11 moves in the first two seconds, up to 4 in each of the next two such spans, and none from the eighth second to the twelfth. The story now looks then. It is less strict than before, and has still failed once in about 25 runs, with three moves.
 With writes, a trickle of about one move in four seconds went on: near capacity, a server that reports a lull is dealt a slice. Dealing nothing twice while the median server is full cut the worst of 13 seeds from 9 moves to 3. That was not kept, for want of a gain on real processes.
 
 No run on real processes has shown that a range leaves a slow machine.
