@@ -4,7 +4,7 @@
 A flat call is only another spelling of a continuation. A server that cannot finish one as it is [inflates](../src/walk/flat_calls.h) it there, and no call is sent back to be made again.
 The first server [checks](../src/server/intake.h) a section in one pass. A relay then [stamps and copies](../src/walk/section_relay.h) it, passes the answers back unread, and keeps nothing.
 Holds, conditions, callers' request IDs, long keys and retries all travel so. It needs feature level 9.
-At one shape the servers' cost fell from 5.1 to 5.4 µs a call to 3.4 to 3.6, and the library's by half. The servers' is still 2.3 to 2.6 times the limit.
+At one shape the servers' cost fell from about 4.5 µs a call to 3.1, and the library's from 2.7 to 1.1. Those are 2.2 to 2.6 times the limit, and 1.7 to 2.0 times.
 
 ## The problem
 
@@ -31,11 +31,13 @@ Those were judged by argument. The header has room for three priorities, a sampl
 Three servers on a core each, 5M keys, TLS, 20 clients, one relay, one home, and `onsale` under `route` at 300,000 a second, which puts about 130 calls in a packet. Runs of 6 s, in turn.
 The figures are µs of CPU for a call. The machine's other cores were compiling, and figures drift by a tenth. The relay is also a follower.
 
-| Two runs each | Client library | Home | Relay | Follower | Servers |
+| Three runs each | Client library | Home | Relay | Follower | Servers |
 |---|---|---|---|---|---|
-| 9b24df91 | 3.13, 3.04 | 2.60, 2.82 | 1.90, 1.96 | 0.62, 0.60 | 5.13, 5.37 |
-| Flat, 88a96a8f | 1.40, 1.62 | 1.57, 1.72 | 1.28, 1.23 | 0.59, 0.61 | 3.42, 3.60 |
-| The prototype | 0.76, 0.74 | 0.72, 0.70 | 0.56, 0.50 | 0.23, 0.21 | 1.52, 1.41 |
+| 9b24df91 | 2.40, 2.72, 3.08 | 2.16, 2.29, 2.56 | 1.70, 1.66, 1.91 | 0.56, 0.51, 0.68 | 4.44, 4.51, 5.19 |
+| Flat, ce83e449 | 1.27, 1.14, 1.07 | 1.51, 1.46, 1.39 | 1.15, 1.06, 1.09 | 0.53, 0.54, 0.49 | 3.17, 3.10, 2.97 |
+| The prototype | 0.63, 0.66, 0.63 | 0.53, 0.62, 0.58 | 0.47, 0.56, 0.54 | 0.20, 0.22, 0.21 | 1.21, 1.40, 1.32 |
+
+That includes the changes at [the home](flat-home.md).
 
 With small sections a relay costs more. Eight servers with spread leaders and 40 clients, at 150,000 a second of `uniform`, put 35 calls in a client's packet, for two dozen groups or so.
 The relay's process then took 2.1 µs: the kernel 37%, TLS 15%, and all of `net`, `walk`, `routing` and `server` 20%.
@@ -71,6 +73,7 @@ The spinner costs three tenths more CPU, of cores that were idle. It seemed to s
 
 ## What stands in the way
 
+A follower costs 0.3 µs more than the prototype's, and all three replicas pay that, so it is half of the servers' excess.
 With full packets a relay's own logic is about a twentieth of its time. The rest is the kernel, the cipher and copies, and the follower that it also is.
 With eight servers and 0.05 packets a call, the servers took 10 to 12 µs though every call was flat. The kernel had 29% of that, the tree 13%, `home`, `group`, `replica` and `raft` together 24%, and no function over 5%.
 Batches are small there, so each turn, packet and sync serves few calls, with cold caches. Only fewer leaders, relays and packets can cut that.
