@@ -82,6 +82,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [bad-seconds-on-fleets](bad-seconds-on-fleets.md) | Traced calls, faults at the peak, and the figures of 0.7.0 |
 | [slow-relays](slow-relays.md) | Clients leave a slow relay within two seconds |
 | [flat-calls](flat-calls.md) | Calls on one key travel in sections, and become objects only where they must |
+| [flat-client](flat-client.md) | A call is a slot at its client, and becomes an object in place |
 | [sending-thread](sending-thread.md) | A second thread writes a busy server's packets |
 | [cost-of-a-turn](cost-of-a-turn.md) | The waits of a relayed call, links that take turns, and spinning |
 | [a-busy-link-looks-clogged](a-busy-link-looks-clogged.md) | Reads were refused on a link with no queue |
@@ -109,6 +110,8 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [relays-by-price](relays-by-price.md) | Whether to go through a relay, and which |
 | [openings](openings.md) | Where the time of an opening goes, and what shortens it |
 | [openings-before-relays](openings-before-relays.md) | The first trace of an opening, in the simulator |
+| [cold-start](cold-start.md) | Where a cold start's time goes, relays that went on leading, and a crowd that was not counted |
+| [busy-clients-go-direct](busy-clients-go-direct.md) | A client that fills its own packets goes past the relays |
 | [whole-queues](whole-queues.md) | A boundary inside a queue costs every `take` a visit, and the plan now counts that |
 | [small-clusters-spread](small-clusters-spread.md) | What limits six servers: leaders are gathered only where that saves many links |
 | [three-blind-spots](three-blind-spots.md) | Demand that was cut off, loads that were priced as writes, and routes that were learnt at every timeout |
