@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <csignal>
 #include <functional>
 #include <iostream>
 
@@ -147,6 +148,19 @@ void parse_and_run(int argc, const char* const* argv) {
   if (app.get_subcommands().empty()) throw usage(app, "A command is needed");
 }
 
+// A lack of threads, descriptors or memory may pass, so a supervisor should try again.
+Failure failure_for(const std::system_error& error) {
+  using enum std::errc;
+  const std::error_code code = error.code();
+  if (code == resource_unavailable_try_again || code == not_enough_memory ||
+      code == too_many_files_open || code == too_many_files_open_in_system) {
+    return {Outcome::kRefused,
+            fmt::format("Stopped by {}; raise this process's limits on tasks, files and memory.",
+                        error.what())};
+  }
+  return bad_input("Stopped by {}; mend that and try again.", error.what());
+}
+
 int report(const Failure& failure) {
   std::fflush(stdout);
   print_aside(fmt::format("{}\n", failure.what()));
@@ -157,6 +171,8 @@ int report(const Failure& failure) {
 
 int run(int argc, const char* const* argv) {
   reserve_standard_streams();
+  // A write beyond `ulimit -f` then fails like one to a full disk, and does not kill in silence.
+  std::signal(SIGXFSZ, SIG_IGN);
   std::ios::sync_with_stdio(false);
   spdlog::set_default_logger(spdlog::stderr_color_mt("roamtree"));
   try {
@@ -166,7 +182,7 @@ int run(int argc, const char* const* argv) {
   } catch (const Failure& failure) {
     return report(failure);
   } catch (const std::system_error& error) {
-    return report(bad_input("Stopped by {}; mend that and try again.", error.what()));
+    return report(failure_for(error));
   }
 }
 

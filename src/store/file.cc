@@ -25,6 +25,7 @@ bool is_wrong_directory(int error) {
 bool is_lack_of_room(int error) { return error == ENOSPC || error == EDQUOT || error == EFBIG; }
 
 std::string_view remedy(int error) {
+  if (error == EFBIG) return "make room on the disk, or raise ulimit -f";
   if (is_lack_of_room(error)) return "make room on the disk";
   if (is_wrong_directory(error)) return "choose a directory that this user can write to";
   switch (error) {

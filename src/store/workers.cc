@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 #include <sched.h>
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -9,6 +10,8 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
+#include <system_error>
+#include <utility>
 
 #include "base/clock.h"
 
@@ -78,6 +81,11 @@ void give_way() {
       now + std::clamp<Duration>((now - began) / 2, kUsualRun, can_wait ? kUsualRun : kLongestRun);
 }
 
+Workers::Workers(const char* name, size_t max_threads, ThreadPriority priority)
+    : name_(name), max_threads_(max_threads), priority_(priority) {
+  threads_.emplace_back([this] { work(); });
+}
+
 Workers::~Workers() {
   {
     const std::lock_guard lock(mutex_);
@@ -92,7 +100,15 @@ void Workers::run(Task task) {
     const std::lock_guard lock(mutex_);
     ready_.push_back(std::move(task));
     if (ready_.size() > idle_ && threads_.size() < max_threads_ && !stopping_) {
-      threads_.emplace_back([this] { work(); });
+      try {
+        threads_.emplace_back([this] { work(); });
+      } catch (const std::system_error& error) {
+        if (!std::exchange(has_warned_, true)) {
+          spdlog::warn(
+              "Disk work must wait, as no thread can be started: {}; raise the limit on tasks.",
+              error.what());
+        }
+      }
     }
   }
   wake_.notify_one();

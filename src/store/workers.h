@@ -48,9 +48,9 @@ bool work_can_wait();
 // A thread pool. Its queues have no bound of their own: each caller bounds its pending calls.
 class Workers {
  public:
-  // Threads start when there is work that none is free for. `name` is what `top` shows.
-  Workers(const char* name, size_t max_threads, ThreadPriority priority)
-      : name_(name), max_threads_(max_threads), priority_(priority) {}
+  // One thread starts now, so that all work gets done even if the system later allows no more. The
+  // others start when there is work that none is free for. `name` is what `top` shows.
+  Workers(const char* name, size_t max_threads, ThreadPriority priority);
   // Finishes all the work that was given.
   ~Workers();
 
@@ -74,6 +74,7 @@ class Workers {
   std::vector<std::thread> threads_;
   size_t idle_ = 0;
   bool stopping_ = false;
+  bool has_warned_ = false;
 };
 
 // Carries outcomes from the workers back to the loop. It must outlive the workers, and its

@@ -1,7 +1,11 @@
 #include "store/workers.h"
 
 #include <gtest/gtest.h>
+#include <pthread.h>
 #include <sys/resource.h>
+
+#include <latch>
+#include <system_error>
 
 #include "base/clock.h"
 
@@ -26,6 +30,40 @@ int64_t sleeps_of(ThreadPriority priority) {
 TEST(Workers, OnlyBackgroundWorkGivesUpItsCore) {
   EXPECT_GE(sleeps_of(ThreadPriority::kBackground), 50);
   EXPECT_LT(sleeps_of(ThreadPriority::kPrompt), 50);
+}
+
+// No thread can be started while each would need more than all the address space.
+class NoMoreThreads {
+ public:
+  NoMoreThreads() {
+    pthread_getattr_default_np(&usual_);
+    pthread_attr_t vast;
+    pthread_attr_init(&vast);
+    pthread_attr_setstacksize(&vast, size_t{1} << 60);
+    pthread_setattr_default_np(&vast);
+    pthread_attr_destroy(&vast);
+  }
+  ~NoMoreThreads() {
+    pthread_setattr_default_np(&usual_);
+    pthread_attr_destroy(&usual_);
+  }
+
+ private:
+  pthread_attr_t usual_{};
+};
+
+TEST(Workers, DoAllTheirWorkThoughNoMoreThreadsCanBeStarted) {
+  int done = 0;
+  std::latch all_given(1);
+  {
+    Workers workers("test", 4, ThreadPriority::kPrompt);
+    const NoMoreThreads limit;
+    ASSERT_THROW(std::thread([] {}).join(), std::system_error);
+    workers.run([&] { all_given.wait(); });
+    for (int task = 0; task < 10; task++) workers.run([&done] { done++; });
+    all_given.count_down();
+  }
+  EXPECT_EQ(done, 10);
 }
 
 }  // namespace
