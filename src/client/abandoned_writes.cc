@@ -17,6 +17,10 @@ constexpr size_t kFewInBackground = 8;
 constexpr size_t kMostInBackground = 512;
 // A cancellation may also fail at once, as when the client's queue for its group is full.
 constexpr Duration kPauseAfterFailure = 100ms;
+// How long a write's first try lasts, and how long any try keeps the others waiting.
+constexpr std::chrono::milliseconds kTurn = 2s;
+// The longest try takes about two minutes.
+constexpr int kMostTryDoublings = 6;
 // Bounds the memory that a long outage takes.
 constexpr size_t kMostPerGroup = 16'384;
 
@@ -187,31 +191,42 @@ void AbandonedWrites::hurry(uint64_t write) {
   urgent_.push_back(write);
 }
 
-std::unique_ptr<Call> AbandonedWrites::next_cancellation() {
+AbandonedWrites::Try AbandonedWrites::begin_try(uint64_t write) {
+  Write& tried = writes_.at(write);
+  tried.turn_ends = clock_.now() + kTurn;
+  turns_.emplace(tried.turn_ends, write);
+  return {std::make_unique<Cancellation>(*this, write), kTurn * (1 << tried.failed_tries)};
+}
+
+std::optional<AbandonedWrites::Try> AbandonedWrites::next_cancellation() {
   if (!urgent_.empty()) {
-    auto call = std::make_unique<Cancellation>(*this, urgent_.back());
+    const uint64_t write = urgent_.back();
     urgent_.pop_back();
-    return call;
+    return begin_try(write);
   }
-  if (const Instant due = next_due(); due == kNever || due > clock_.now()) return nullptr;
+  while (!turns_.empty() && turns_.begin()->first <= clock_.now()) turns_.erase(turns_.begin());
+  if (const Instant due = next_due(); due == kNever || due > clock_.now()) return std::nullopt;
   for (auto next = writes_.lower_bound(cursor_);; ++next) {
     if (next == writes_.end()) next = writes_.begin();
     if (std::exchange(next->second.is_being_cancelled, true)) continue;
     being_cancelled_++;
     cursor_ = next->first + 1;
-    return std::make_unique<Cancellation>(*this, next->first);
+    return begin_try(next->first);
   }
 }
 
 Instant AbandonedWrites::next_due() const {
+  if (being_cancelled_ == writes_.size()) return kNever;
   const size_t most = std::min(kFewInBackground + successes_, kMostInBackground);
-  return being_cancelled_ < std::min(writes_.size(), most) ? paused_until_ : kNever;
+  return turns_.size() < most ? paused_until_ : std::max(paused_until_, turns_.begin()->first);
 }
 
 void AbandonedWrites::note_outcome(uint64_t write, Outcome outcome) {
   being_cancelled_--;
   Write& ended = writes_.at(write);
+  turns_.erase({ended.turn_ends, write});
   if (outcome != Outcome::kDone) {
+    ended.failed_tries = std::min(ended.failed_tries + 1, kMostTryDoublings);
     ended.is_being_cancelled = false;
     paused_until_ = clock_.now() + kPauseAfterFailure;
     successes_ = 0;

@@ -16,7 +16,9 @@
 // the client lets homes send no new attempt on while it follows any.
 //
 // A few cancellations run at a time in the background, for as long as any are left, and more once
-// they succeed. One that a call is waiting for starts at once.
+// they succeed. One that a call is waiting for starts at once. A commit may take any time, so each
+// try at a write's cancellation lasts twice as long as the last. It keeps others waiting only for
+// its first two seconds, or those of a dead group would hold up the rest.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -38,8 +40,11 @@ namespace roamtree::client {
 
 class AbandonedWrites {
  public:
-  // How long one call tries to deliver a cancellation, before those that wait have their turn.
-  static constexpr std::chrono::milliseconds kTimeout{2000};
+  // One try at delivering a cancellation.
+  struct Try {
+    std::unique_ptr<Call> call;
+    std::chrono::milliseconds timeout{};
+  };
 
   AbandonedWrites(const Clock& clock, Sessions& sessions) : clock_(clock), sessions_(sessions) {}
 
@@ -54,8 +59,8 @@ class AbandonedWrites {
   // If so, the attempt must wait, since each write that goes there may add another to remember.
   bool are_too_many_for(const pb::Continuation& attempt, GroupId group) const;
 
-  // Returns a call that should start now, or null.
-  std::unique_ptr<Call> next_cancellation();
+  // Returns a try that should start now, if there is one.
+  std::optional<Try> next_cancellation();
   // When `next_cancellation` will have another, unless something happens first.
   Instant next_due() const;
 
@@ -69,6 +74,9 @@ class AbandonedWrites {
     KeyRanges changes;
     GroupId group{};
     bool is_being_cancelled = false;
+    int failed_tries = 0;
+    // When the latest try stops keeping others waiting.
+    Instant turn_ends{};
   };
   // Some of the keys that a write may change.
   struct Overlap {
@@ -81,6 +89,7 @@ class AbandonedWrites {
   // The overlap that begins first in `range`, or in reverse the one that ends last.
   std::optional<Overlap> nearest_in(const KeyRange& range, bool reverse) const;
   void hurry(uint64_t write);
+  Try begin_try(uint64_t write);
   void note_outcome(uint64_t write, Outcome outcome);
 
   const Clock& clock_;
@@ -98,6 +107,8 @@ class AbandonedWrites {
   // The background work goes round `writes_`, and has got to this number.
   uint64_t cursor_ = 0;
   size_t being_cancelled_ = 0;
+  // The running tries that keep others waiting, each as its `turn_ends` and its write.
+  absl::btree_set<std::pair<Instant, uint64_t>> turns_;
   // How many cancellations in a row have succeeded.
   size_t successes_ = 0;
   Instant paused_until_{};

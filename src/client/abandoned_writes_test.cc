@@ -28,7 +28,7 @@ class AbandonedWritesTest : public testing::Test {
   // Ends all the cancellations that would run together, and returns how many those were.
   size_t end_round(Outcome outcome) {
     std::vector<std::unique_ptr<Call>> calls;
-    while (auto call = writes.next_cancellation()) calls.push_back(std::move(call));
+    while (auto next = writes.next_cancellation()) calls.push_back(std::move(next->call));
     for (const auto& call : calls) call->finish(outcome, "");
     return calls.size();
   }
@@ -71,6 +71,24 @@ TEST_F(AbandonedWritesTest, AHotKeyIsFreeAFewRoundTripsAfterAnOutage) {
   int rounds = 1;
   for (; holds_up_lookup("counter"); rounds++) end_round(Outcome::kDone);
   EXPECT_LE(rounds, 8);
+}
+
+TEST_F(AbandonedWritesTest, ALongTryKeepsOthersWaitingNoLongerThanAFirstOne) {
+  for (int number = 0; number < 8; number++) abandon(add_call("dead", 1, {}, {}));
+  ASSERT_EQ(end_round(Outcome::kUnknown), 8);
+  clock.elapsed += 1s;
+  std::vector<AbandonedWrites::Try> running;
+  while (auto next = writes.next_cancellation()) running.push_back(*std::move(next));
+  ASSERT_EQ(running.size(), 8);
+  EXPECT_EQ(running.front().timeout, 4s);
+
+  abandon(add_call("alive", 1, {}, {}));
+  EXPECT_EQ(end_round(Outcome::kDone), 0);
+  EXPECT_EQ(writes.next_due(), clock.now() + 2s);
+  clock.elapsed += 2s;
+  EXPECT_EQ(end_round(Outcome::kDone), 1);
+  EXPECT_FALSE(holds_up_lookup("alive"));
+  EXPECT_EQ(writes.next_due(), kNever);
 }
 
 }  // namespace
