@@ -11,6 +11,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <fstream>
 #include <map>
 #include <mutex>
 #include <system_error>
@@ -174,6 +175,13 @@ void limit_silence(const Descriptor& socket, Duration silence) {
   const Duration round_trip = std::chrono::microseconds(info_of(socket).tcpi_rtt);
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT,
              static_cast<int>(std::max(silence, kRoundTrips * round_trip) / 1ms));
+}
+
+Duration time_to_find_smaller_mtu() {
+  // Its fourth retransmission, after about 3 s, is the first with smaller packets.
+  constexpr Duration kUntilSmallerPacketsArrive = 5s;
+  const bool probes = std::ifstream("/proc/sys/net/ipv4/tcp_mtu_probing").get() == '1';
+  return probes ? kUntilSmallerPacketsArrive : Duration{};
 }
 
 bool is_connecting(const Descriptor& socket) { return info_of(socket).tcpi_state == TCP_SYN_SENT; }

@@ -40,7 +40,8 @@ size_t descriptor_limit();
 enum class Use {
   // Clients' connections may have the first three quarters of the descriptors.
   kClient,
-  // The process's own links, and the few of its HTTP port, may have seven eighths.
+  // The process's own links, its reserve for new ones (tcp_network.h), and the few of its HTTP
+  // port, may have seven eighths.
   kUpkeep,
 };
 bool can_be_spared(const Descriptor& socket, Use use);
@@ -56,6 +57,9 @@ Descriptor accept_from(const Descriptor& listener, Endpoint& from, Duration sile
 
 // Changes that limit. A connection is always allowed a few of its round trips.
 void limit_silence(const Descriptor& socket, Duration silence);
+// How long a connection must be left to retransmit before Linux gets past a path that drops large
+// packets in silence. Zero unless the operator has asked for that, with net.ipv4.tcp_mtu_probing=1.
+Duration time_to_find_smaller_mtu();
 // Whether the other machine has yet to answer at all.
 bool is_connecting(const Descriptor& socket);
 

@@ -21,6 +21,8 @@ constexpr size_t kReadBytes = 256 << 10;
 constexpr int kAcceptsPerTurn = 64;
 // How long to leave connections waiting when there is no room for them.
 constexpr Duration kAcceptPause = 1s;
+// The reserve has this share of the descriptors, or of the links if those are fewer.
+constexpr size_t kReserveDivisor = 16;
 // Longer than any pause before a link is dialled again.
 constexpr Duration kLateAnswerLife = 10s;
 constexpr Instant kAtOnce{};
@@ -34,6 +36,7 @@ bool is_established(const Link& link) {
 TcpNetwork::TcpNetwork(const LinkSettings& settings, const Clock& clock, Poller& poller,
                        Turns& turns)
     : settings_(settings),
+      retransmission_limit_(std::max(settings.silence_timeout, time_to_find_smaller_mtu())),
       clock_(clock),
       poller_(poller),
       turns_(turns),
@@ -282,7 +285,7 @@ void TcpNetwork::note_worker_steps() {
 }
 
 void TcpNetwork::connect(LinkId link, const std::optional<Endpoint>& endpoint) {
-  const Duration silence = listener_ ? settings_.silence_timeout : settings_.late_timeout;
+  const Duration silence = listener_ ? retransmission_limit_ : settings_.late_timeout;
   Descriptor socket = endpoint ? begin_connect(*endpoint, silence) : Descriptor();
   if (socket && settings_.resets_at_close) reset_at_close(socket);
   if (endpoint && !socket && (errno == EMFILE || errno == ENFILE)) {
@@ -320,8 +323,7 @@ void TcpNetwork::accept_waiting() {
   for (int accepted = 0; accepted < kAcceptsPerTurn; accepted++) {
     Endpoint from;
     const bool full = slots_.size() >= settings_.max_links;
-    Descriptor socket =
-        full ? Descriptor() : accept_from(listener_, from, settings_.silence_timeout);
+    Descriptor socket = full ? Descriptor() : accept_from(listener_, from, retransmission_limit_);
     if (socket) {
       admit(std::move(socket), from.address());
     } else if (full || errno == EMFILE || errno == ENFILE || errno == ENOMEM || errno == ENOBUFS) {
@@ -338,7 +340,7 @@ void TcpNetwork::accept_waiting() {
 }
 
 void TcpNetwork::admit(Descriptor socket, const Address& from) {
-  if (!can_be_spared(socket, Use::kClient)) {
+  if (!can_be_spared(socket, Use::kUpkeep)) {
     if (may_warn()) {
       warnings().warn("Rejected {} for lack of descriptors; raise ulimit -n.", from.host);
     }
@@ -351,6 +353,10 @@ void TcpNetwork::admit(Descriptor socket, const Address& from) {
   }
   if (quotas_.handshakes() > settings_.max_handshakes) end_an_old_handshake();
   const LinkId link = add_link(from.to_string());
+  if (!can_be_spared(socket, Use::kClient) ||
+      slots_.size() > settings_.max_links - settings_.max_links / kReserveDivisor * 2) {
+    add_to_reserve(link);
+  }
   Slot& slot = *find(link);
   slot.share = std::move(share);
   slot.owner = from.host;
@@ -360,6 +366,22 @@ void TcpNetwork::admit(Descriptor socket, const Address& from) {
   // If the socket cannot be watched, the link is left for its handshake to time out.
   if (!poller_.watch(socket, static_cast<uint64_t>(link))) return;
   slot.link.attach_accepted(std::move(socket), settings_.tls.get());
+}
+
+void TcpNetwork::add_to_reserve(LinkId link) {
+  std::erase_if(reserve_,
+                [&](LinkId each) { return find(each) == nullptr || find(each)->favoured; });
+  reserve_.push_back(link);
+  if (reserve_.size() <= std::min(descriptor_limit(), settings_.max_links) / kReserveDivisor)
+    return;
+  if (may_warn()) {
+    warnings().warn(
+        "No room for more than {} connections, so new ones replace each other; use fewer clients, "
+        "or raise ulimit -n.",
+        slots_.size());
+  }
+  failed_.push_back(reserve_.front());
+  reserve_.pop_front();
 }
 
 size_t TcpNetwork::read(LinkId link, Process& process, Instant until) {
@@ -413,7 +435,7 @@ size_t TcpNetwork::read(LinkId link, Process& process, Instant until) {
     backoff_.note_success(slot->link.peer());
     resolver_.note_connected(slot->link.peer());
     if (clock_.now() - slot->connecting_since < settings_.connect_timeout / 2) may_be_far_ = false;
-    if (!listener_) limit_silence(slot->link.socket(), settings_.silence_timeout);
+    if (!listener_) limit_silence(slot->link.socket(), retransmission_limit_);
     if (!slot->is_late) close(late_link_to(slot->link.peer()));
   } else if (!slot->share && !slot->is_late && !was_established && is_established(slot->link)) {
     // A server has answered. The time so far may have gone on this process's other handshakes.

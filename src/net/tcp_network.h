@@ -7,6 +7,10 @@
 // (start-time fair queueing). So costly requests mostly delay their own senders, on however many
 // links they come.
 //
+// Clients cannot keep a server or an operator out either. Once they have all the links that they
+// may, a new link goes to a small *reserve*, where it replaces the oldest. A server's leaves the
+// reserve as soon as it is favoured, and an operator's question takes only a moment.
+//
 // A network that listens with TLS has one more thread, which computes all its handshakes
 // (net/handshake_worker.h). One that only dials has none, and backs off when a handshake fails.
 #pragma once
@@ -42,7 +46,8 @@ struct LinkSettings {
   // How long a connection is kept that takes longer, in case its ends are far apart
   // (tcp_network_handshakes.cc). With TLS it needs three round trips.
   Duration late_timeout = 90s;
-  // How long TCP may retransmit in vain. With its first wait, a dead link ends in about 2 s.
+  // How long TCP may retransmit in vain. With its first wait, a dead link ends in about 2 s. It is
+  // longer on a machine that needs time to try smaller packets (time_to_find_smaller_mtu).
   Duration silence_timeout = 1500ms;
   // Room for a few of the largest packets.
   size_t max_backlog_bytes = 4 * kMaxPacketBytes;
@@ -176,6 +181,7 @@ class TcpNetwork final : public Network {
   void connect_resolved();
   void accept_waiting();
   void admit(Descriptor socket, const Address& from);
+  void add_to_reserve(LinkId link);
   void end_an_old_handshake();
   size_t read_fairly(Process& process);
   // Delivers at least one packet, if one has come, and keeps those that `until` leaves no time for.
@@ -189,6 +195,7 @@ class TcpNetwork final : public Network {
   void note_refusal(const Link& dialled);
 
   const LinkSettings settings_;
+  const Duration retransmission_limit_;
   const Clock& clock_;
   Poller& poller_;
   Turns& turns_;
@@ -208,6 +215,8 @@ class TcpNetwork final : public Network {
   std::vector<LinkId> writable_;
   std::vector<LinkId> failed_;
   absl::flat_hash_map<std::string, LinkId> late_links_;
+  // The links in the reserve, oldest first.
+  std::deque<LinkId> reserve_;
   // In the order of their deadlines.
   std::deque<Handshake> handshakes_;
   // A client's dial has timed out while it had no link at all, and none has been quick since.
