@@ -27,8 +27,10 @@ constexpr int kRestsPerMark = 25;
 // Patience is as long as the last mark took, or doubles if that was void, within these limits.
 constexpr Duration kLeastPatience = 200ms;
 constexpr Duration kMostPatience = 800ms;
-// A stage is given up after this many times the patience. That spans an election.
+// A stage may last at least this many times the patience. That spans an election.
 constexpr int kPatiencesPerStage = 5;
+// No write waits for a stage, so its time goes on doubling, until it spans a commit on slow disks.
+constexpr Duration kLongestStage = 32s;
 // This does not grow with the patience, or lost messages would make each mark slower than the last.
 constexpr Duration kRepeatInterval = 100ms;
 // It has four keys.
@@ -46,7 +48,8 @@ MarkCoordinator::MarkCoordinator(Leadership& leadership, MoveChannel& channel,
       channel_(channel),
       transport_(transport),
       random_(random),
-      patience_(kLeastPatience) {}
+      patience_(kLeastPatience),
+      stage_time_(kPatiencesPerStage * kLeastPatience) {}
 
 void MarkCoordinator::receive(PeerId client, const pb::MarkQuery& query) {
   if (leadership_.group().level() < kMarks || kMostQueries.is_reached_by(queries_.size())) return;
@@ -229,6 +232,7 @@ bool MarkCoordinator::advance(Mark& mark, Instant now) {
   }
   const Duration took = now - mark.began_at;
   patience_ = std::clamp(took, kLeastPatience, kMostPatience);
+  stage_time_ = std::clamp(took, kPatiencesPerStage * patience_, kLongestStage);
   next_at_ = now + std::clamp(kRestsPerMark * took, kLeastRest, kLongestRest);
   laggards_.clear();
   is_awaited_by_backup_ = false;
@@ -240,7 +244,7 @@ void MarkCoordinator::enter(Mark& mark, Stage stage, Instant now) {
   mark.stage = stage;
   mark.send_at = now;
   mark.repeats = 0;
-  mark.give_up_at = now + kPatiencesPerStage * patience_;
+  mark.give_up_at = now + stage_time_;
   if (stage == Stage::kCutting) {
     mark.awaited = mark.asked;
     return;
@@ -283,6 +287,7 @@ void MarkCoordinator::give_up(Mark mark) {
   for (const GroupId group : mark.asked) tell(group, mark.number, 0);
   laggards_ = std::move(mark.awaited);
   patience_ = std::min(2 * patience_, kMostPatience);
+  stage_time_ = std::min(2 * stage_time_, kLongestStage);
 }
 
 std::optional<replica::LogIndex> MarkCoordinator::log(pb::MarkStep::Kind kind, const Mark& mark) {

@@ -129,6 +129,8 @@ class MarkCoordinator {
   // Group 0 may have gone back to an old copy, and forgotten marks that other groups know.
   uint64_t highest_heard_ = 0;
   Duration patience_;
+  // How long a stage may last before its mark is given up.
+  Duration stage_time_;
 };
 
 }  // namespace roamtree::home
