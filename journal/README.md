@@ -92,6 +92,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [witnesses](witnesses.md) | Confirming a read in the round trip that answers it |
 | [unlogged-losers](unlogged-losers.md) | A losing write needs no log entry |
 | [late-seconds](late-seconds.md) | What stalled loops and commits, and what a write still costs |
+| [cold-keys](cold-keys.md) | What a leaf costs that is not in the cache |
 | [id-generations](id-generations.md) | Callers' request IDs in generations, and moves of ranges that have many |
 | [cost-of-a-read](cost-of-a-read.md) | Descents in turn, and what did not pay |
 | [passing-an-operation-on](passing-an-operation-on.md) | A relay's cost, and why the wire stays Protocol Buffers |
@@ -147,6 +148,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [contradictions](contradictions.md) | Where the documents disagreed, and what became of each |
 | [tests-for-five-earlier-fixes](tests-for-five-earlier-fixes.md) | Fixes that had no test |
 | [layout](layout.md) | The folders and their names, and a table from the old names to the new |
+| [gates](gates.md) | One ordered list of all that a call may wait for at its home |
 | [simulator](simulator.md) | Whole clusters from a seed |
 | [simulated-costs](simulated-costs.md) | Giving the simulator cores and prices, running it at a scale, and what it predicts |
 | [drop-and-random](drop-and-random.md) | Workloads that nobody tuned for, and a search for the capacity that noise cannot end |
