@@ -75,6 +75,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 
 | Speed | |
 |---|---|
+| [where-the-time-goes](where-the-time-goes.md) | The main job at full size, beside the limit: its phases, its tails, and what the machines were doing |
 | [topology](topology.md) | The planner chooses a few relays for all traffic. This replaces relays-by-price |
 | [gathered-leaders](gathered-leaders.md) | One leader for each set of members, on the machine that loses least time |
 | [few-links-on-fleets](few-links-on-fleets.md) | What 100 machines made of those two |
@@ -107,6 +108,8 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [relays-by-price](relays-by-price.md) | Whether to go through a relay, and which |
 | [openings](openings.md) | Where the time of an opening goes, and what shortens it |
 | [openings-before-relays](openings-before-relays.md) | The first trace of an opening, in the simulator |
+| [whole-queues](whole-queues.md) | A boundary inside a queue costs every `take` a visit, and the plan now counts that |
+| [small-clusters-spread](small-clusters-spread.md) | What limits six servers: leaders are gathered only where that saves many links |
 | [three-blind-spots](three-blind-spots.md) | Demand that was cut off, loads that were priced as writes, and routes that were learnt at every timeout |
 | [pacing](pacing.md) | How long to let work gather |
 | [one-plan](one-plan.md) | One objective for cuts, joins and moves, and paying for a move before it is made |
@@ -179,6 +182,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [attempts-to-break-0.7.0](attempts-to-break-0.7.0.md) | Retiring, holes, takeovers, five replicas and time: one early end |
 | [a-clock-shown-too-soon](a-clock-shown-too-soon.md) | A hold ended early, because a starting server had not opened its replicas |
 | [limits-met-at-run-time](limits-met-at-run-time.md) | Waits that slow disks outlasted, and limits on threads, files, links and packets |
+| [outside-check-of-0.9.0](outside-check-of-0.9.0.md) | Single runs with cold data and an upgrade from 0.8.0, and why the check could not pass after a rescue |
 | [outside-check-of-0.8.0](outside-check-of-0.8.0.md) | Stricter judges, with given-up writes, lying clocks and interrupted restores |
 | [outside-check-of-0.7.0](outside-check-of-0.7.0.md) | The promises of release 0.7.0, with watches, backups and five replicas |
 | [outside-check-of-0.6.0](outside-check-of-0.6.0.md) | The promises of release 0.6.0, with relays, witnesses and unlogged losers |

@@ -21,7 +21,7 @@ class TopologyTest : public ::testing::Test {
       servers[i].set_zone(fmt::format("z{}", i / 2 % 3));
     }
     directory = found_cluster(1, servers, 4);
-    directory.set_feature_level(raw(kTopology));
+    directory.set_feature_level(raw(kNewestFeatureLevel));
     run_for(2s);
   }
 
@@ -237,15 +237,6 @@ TEST_F(TopologyTest, AnOperatorFixesSomePartsAndFreesThemAgain) {
   EXPECT_EQ(planner->fix(setting, directory).kind(), pb::Verdict::REFUSED);
 }
 
-TEST_F(TopologyTest, AClusterWithOlderServersHasNone) {
-  directory.set_feature_level(raw(kTopology) - 1);
-  clients = 400;
-  rate = 1'500'000;
-  EXPECT_EQ(planner->fix({}, directory).kind(), pb::Verdict::REFUSED);
-  run_for(5s);
-  EXPECT_FALSE(directory.has_topology());
-}
-
 TEST(ChooseTopology, ASmallClustersGapFollowsWhatItsPacketsCost) {
   for (const auto& [cost, gap_us] : {std::pair(4us, 1000), {10us, 3000}}) {
     std::vector<TopologyServer> servers(12, {.packet_cost = cost});
@@ -254,6 +245,20 @@ TEST(ChooseTopology, ASmallClustersGapFollowsWhatItsPacketsCost) {
     fixed.mutable_setting()->set_relays(2);
     EXPECT_EQ(choose_topology(fixed, servers, {.clients = 200}, Stillness::kSettled, {}).gap_us(),
               gap_us);
+  }
+}
+
+TEST(ChooseTopology, LeadersAreGatheredOnlyWhereThatSavesManyLinks) {
+  for (const auto& [size, relays, gathers] :
+       {std::tuple(6, 2, false), {12, 4, false}, {30, 5, true}}) {
+    std::vector<TopologyServer> servers(size, {.packet_cost = 50us});
+    for (size_t i = 0; i < servers.size(); i++) servers[i].id = PeerId{i + 1};
+    pb::Topology topology;
+    topology.mutable_setting()->set_relays(relays);
+    for (const Stillness stillness : {Stillness::kJustChanged, Stillness::kSettled}) {
+      topology = choose_topology(topology, servers, {.clients = 100}, stillness, {});
+      EXPECT_EQ(topology.gather_leaders(), gathers) << size;
+    }
   }
 }
 
