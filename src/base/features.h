@@ -31,7 +31,7 @@ inline constexpr FeatureLevel kFirstFeatureLevel{0};
 inline constexpr FeatureLevel kOldestFeatureLevel{7};
 inline constexpr char kOldestRelease[] = "0.8.0";
 // The newest that this program knows.
-inline constexpr FeatureLevel kNewestFeatureLevel{8};
+inline constexpr FeatureLevel kNewestFeatureLevel{9};
 
 // The format number for files that programs below `level` must refuse. A program refuses any format
 // number above its own.
@@ -115,6 +115,9 @@ inline constexpr FeatureLevel kRoomForClaims{7};
 
 // Leaves that erasures have thinned are packed into fewer (home/upkeep/repacker.h).
 inline constexpr FeatureLevel kRepacking{7};
+
+// Clients send calls in sections (net/section.h).
+inline constexpr FeatureLevel kFlatCalls{9};
 
 // The request ID table has generations, is changed in place, and may take more of a slice
 // (group/id_generations.h).

@@ -29,14 +29,6 @@ using TakeReply = absl::FunctionRef<void(pb::Reply&)>;
 // Sees a reply before it is parsed. If it returns true, the reply needs no parsing.
 using PassReply = absl::FunctionRef<bool(EncodedReply&)>;
 
-// What a continuation that has yet to be decoded seems to be about.
-struct Upcoming {
-  GroupId group{};
-  std::string_view key;
-  // A scan's limit, or else one.
-  size_t rows = 1;
-};
-
 class PacketParser {
  public:
   // False if the bytes are malformed, or hold many more messages than their sender has reason to
@@ -44,12 +36,16 @@ class PacketParser {
   // packet, and is given the sender that the packet names. The bytes must last until the next call.
   bool parse(std::string_view bytes, absl::FunctionRef<bool(PeerId)> is_server);
 
-  // All of the packet but its continuations and replies.
+  // All of the packet but its continuations, replies and sections.
   pb::Packet& packet() { return messages_.packet; }
   const pb::Packet& packet() const { return messages_.packet; }
   bool has_continuations() const { return !continuations_.empty(); }
-  void drop_continuations() { continuations_ = {}; }
-  void drop_replies() { replies_ = {}; }
+  // These drop the sections of calls, or of answers, as well.
+  void drop_continuations() { continuations_ = call_sections_ = {}; }
+  void drop_replies() { replies_ = answer_sections_ = {}; }
+  // The packet's fields from the first such section to the last.
+  std::string_view call_sections() const { return call_sections_; }
+  std::string_view answer_sections() const { return answer_sections_; }
 
   // These stop at the first message that is malformed, and return false. `take` may move from its
   // argument.
@@ -58,15 +54,12 @@ class PacketParser {
   // The same for replies that are encoded as in a packet, but were kept apart from any.
   bool for_each_reply_in(std::string_view replies, TakeReply take,
                          std::optional<PassReply> pass = {});
-  // During `for_each_continuation`: describes the one that is being taken and those after it, as
-  // far as there is room. Returns how many.
-  size_t peek_continuations(std::span<Upcoming> upcoming) const;
 
  private:
   struct Messages {
     pb::Packet packet;
     Decoder decoder;
-    // The packet's other fields, joined.
+    // The packet's other fields that do not lie at its start, joined.
     std::string others;
     size_t bytes_parsed = 0;
   };
@@ -75,8 +68,8 @@ class PacketParser {
   // The bytes from the first continuation to the last, and the same for replies.
   std::string_view continuations_;
   std::string_view replies_;
-  // From the continuation that is being taken to the last.
-  std::string_view untaken_;
+  std::string_view call_sections_;
+  std::string_view answer_sections_;
 };
 
 }  // namespace roamtree::net

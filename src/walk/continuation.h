@@ -19,6 +19,8 @@ inline constexpr uint32_t kRootLevel = 255;
 // A continuation is refused after this many hops, and its caller tries again. That ends a cycle of
 // stale hints.
 inline constexpr int kMaxHops = 12;
+// A scan resumes at the successor of a key, which is one byte longer.
+inline constexpr size_t kMaxCursorBytes = kMaxKeyBytes + 1;
 // Bounds the work of answering a check.
 inline constexpr int kMaxItemsPerCheck = 256;
 
@@ -70,6 +72,18 @@ inline void set_version(pb::NodeVersion& version, const tree::Node& node) {
   version.set_version(node.version());
 }
 
+// The limits that continuations share with flat calls (flat_calls.h).
+inline bool is_well_formed_scan(Position from, std::string_view bound) {
+  if (from.key.size() > kMaxCursorBytes || bound.size() > kMaxCursorBytes) return false;
+  return from.before ? is_below(bound, from.key) : is_below(from.key, bound);
+}
+inline bool is_well_formed_ttl(uint64_t ttl_ms) {
+  return ttl_ms <= static_cast<uint64_t>(kMaxTtl.count());
+}
+inline bool are_well_formed_values(std::string_view value, std::string_view if_value) {
+  return value.size() <= kMaxValueBytes && if_value.size() <= kMaxValueBytes;
+}
+
 // Whether a continuation from outside is one that a client of ours could have sent.
 bool is_well_formed(const pb::Continuation& continuation);
 
@@ -98,8 +112,7 @@ class ChunkWriter {
 
   // Takes the rows of the leaf that covers the continuation's position, and moves the continuation
   // past it. Returns false if that ends the scan.
-  // `cursor_index` is the lower bound of its key there, if that is known.
-  bool cross(const tree::Node& leaf, std::optional<size_t> cursor_index = {});
+  bool cross(const tree::Node& leaf);
 
  private:
   pb::Continuation& continuation_;
