@@ -204,6 +204,20 @@ TEST_F(Flat, AWriteWhoseLinkNeverOpenedIsRefusedAndAnyOtherIsUnknown) {
   }
 }
 
+TEST_F(Flat, AnAttemptThatIsRuledOutWithItsLinkNeverLeavesOnAnother) {
+  engine.put("seat", "alice", {}, keep());
+  const Sent first = sent().at(0);
+  // This makes the next attempt at once, between two turns.
+  pb::Reply wrong_date;
+  wrong_date.set_status(pb::Reply::ID_TOO_OLD);
+  wrong_date.set_time_ms(to_unix_ms(clock.wall()));
+  reply(first, wrong_date);
+  engine.link_closed(first.link, /*ever_connected=*/false);
+  clock.elapsed += 1s;
+  EXPECT_EQ(sent().size(), 0);
+  EXPECT_EQ(results.at(0).outcome, Outcome::kRefused);
+}
+
 TEST_F(Flat, CallsBeyondTheWindowWaitAndThenLeaveTogether) {
   for (int index = 0; index < 24; index++) engine.get("a", {}, keep());
   const std::vector<Sent> first = sent();
