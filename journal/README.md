@@ -185,6 +185,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [attempts-to-break-0.7.0](attempts-to-break-0.7.0.md) | Retiring, holes, takeovers, five replicas and time: one early end |
 | [a-clock-shown-too-soon](a-clock-shown-too-soon.md) | A hold ended early, because a starting server had not opened its replicas |
 | [limits-met-at-run-time](limits-met-at-run-time.md) | Waits that slow disks outlasted, and limits on threads, files, links and packets |
+| [outside-check-of-flat-calls](outside-check-of-flat-calls.md) | A refused write could leave on a later link; eight runs of the new path |
 | [outside-check-of-0.9.0](outside-check-of-0.9.0.md) | Single runs with cold data and an upgrade from 0.8.0, and why the check could not pass after a rescue |
 | [outside-check-of-0.8.0](outside-check-of-0.8.0.md) | Stricter judges, with given-up writes, lying clocks and interrupted restores |
 | [outside-check-of-0.7.0](outside-check-of-0.7.0.md) | The promises of release 0.7.0, with watches, backups and five replicas |
