@@ -57,7 +57,7 @@ TEST_F(LoadMeterTest, SeesTheDemandThatWaitsAtCallersAndNotABacklog) {
 TEST_F(LoadMeterTest, SeesTheWholeOfASurgeWhileItsTurnsGrowLonger) {
   serve(1s, 10);
   for (Duration turn = 3ms; turn < 300ms; turn *= 3) {
-    for (int call = 0; call < turn / 10us; call++) meter.note({});
+    for (int call = 0; call < turn / 10us; call++) meter.note(pb::Continuation());
     meter.end_turn(time += turn);
   }
   EXPECT_NEAR(meter.last_round().work, 3, 0.1);

@@ -38,7 +38,7 @@
 
 namespace roamtree::walk {
 
-// Turns each of these encoded replies into a refusal that goes the same way.
+// Turns each of these encoded replies and flat answers into a refusal that goes the same way.
 void replace_with_refusals(std::string& replies, pb::Reply::Status status,
                            net::Transport& transport);
 
@@ -128,6 +128,7 @@ class Witnesses {
   std::vector<std::unique_ptr<Kept>> settled_;
   // These keep their memory for later replies.
   std::vector<std::unique_ptr<Kept>> spare_;
+  size_t spare_bytes_ = 0;
   size_t kept_bytes_ = 0;
 };
 
