@@ -106,7 +106,8 @@ class Rows {
 
     size_t end() const { return offset + key_size + value_size; }
     static int64_t expiry_of(std::optional<WallTime> time) {
-      return time ? std::max<int64_t>(time->time_since_epoch().count(), kPermanent + 1) : kPermanent;
+      return time ? std::max<int64_t>(time->time_since_epoch().count(), kPermanent + 1)
+                  : kPermanent;
     }
   };
   // A vector of these grows without being filled with zeros.

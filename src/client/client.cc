@@ -93,15 +93,17 @@ void Client::get(std::string key, ReadOptions options, Callback done) {
 
 void Client::insert(std::string key, std::string value, WriteOptions options, Callback done) {
   impl_->post<kOnlyTheAllocator>(std::move(done), &Engine::insert, std::move(key), std::move(value),
-              std::move(options));
+                                 std::move(options));
 }
 
 void Client::put(std::string key, std::string value, WriteOptions options, Callback done) {
-  impl_->post<kOnlyTheAllocator>(std::move(done), &Engine::put, std::move(key), std::move(value), std::move(options));
+  impl_->post<kOnlyTheAllocator>(std::move(done), &Engine::put, std::move(key), std::move(value),
+                                 std::move(options));
 }
 
 void Client::erase(std::string key, WriteOptions options, Callback done) {
-  impl_->post<kOnlyTheAllocator>(std::move(done), &Engine::erase, std::move(key), std::move(options));
+  impl_->post<kOnlyTheAllocator>(std::move(done), &Engine::erase, std::move(key),
+                                 std::move(options));
 }
 
 void Client::atomic(std::vector<AtomicStep> steps, AtomicOptions options, Callback done) {

@@ -174,11 +174,10 @@ size_t FlatCalls::launch_next(net::CallReader& reader, Instant now) {
 
 // Returns false if the call must wait, or cannot go the usual way.
 bool FlatCalls::launch(FlatSlot& slot, FlatCall& call, std::string_view bytes,
- const routing::Owner& owner, Instant now) {
+                       const routing::Owner& owner, Instant now) {
   if (slot.timeout <= 0ns || engine_.abandoned_writes_.may_hold_up(call)) return false;
-  Section* section = may_fetch_ && !call.is_write()
-                         ? section_in_mirrors(call, owner, slot.timeout, now)
-                         : nullptr;
+  Section* section =
+      may_fetch_ && !call.is_write() ? section_in_mirrors(call, owner, slot.timeout, now) : nullptr;
   RequestId made_id;
   if (section == nullptr) {
     section = section_for(owner, walk::Move::kShip, slot.timeout, now);

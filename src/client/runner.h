@@ -64,7 +64,8 @@ class Runner {
   void post(std::function<void(Answer)>&& done, Method method, Arguments&&... arguments) {
     if (own_thread_ && !is_in_callback()) {
       return loop_.post([this, method, label = GivingUp::label(),
-                         ... arguments = std::forward<Arguments>(arguments), done = std::move(done)]() mutable {
+                         ... arguments = std::forward<Arguments>(arguments),
+                         done = std::move(done)]() mutable {
         engine_.label_next_call(label);
         std::invoke(method, engine_, std::move(arguments)..., std::move(done));
       });

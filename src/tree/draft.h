@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
@@ -27,21 +28,30 @@ class ChildRow {
   size_t value_size_;
 };
 
+// As `put_bytes`, where Node::kSlackBytes beyond both the bytes and their place may be touched.
+// Most keys and values are short, and then a call to memcpy would cost more than its work.
+[[gnu::always_inline]] inline char* put_with_slack(char* to, std::string_view bytes) {
+  if (bytes.size() > Node::kSlackBytes) return put_bytes(to, bytes);
+  std::memcpy(to, bytes.data(), Node::kSlackBytes);
+  return to + bytes.size();
+}
+
 // Holds its own copies of the entries, which should be added in order of key.
 class Draft {
  public:
   Draft();
 
-  void add(const Row& row) { add(row.key, {"", row.value, row.expiry, row.origin}); }
+  void add(const Row& row);
   // The node's entries in [begin, end).
   void add(const Node& node, size_t begin, size_t end);
   void add_children(std::span<const Node* const> children);
 
   size_t count() const { return slots_.size(); }
-  // Valid until the next `add`.
+  // Valid until the next `add`. As in a node, Node::kSlackBytes may be read beyond its key or
+  // value.
   Row operator[](size_t index) const {
     const Slot& slot = slots_[index];
-    const char* key = bytes_.data() + slot.at;
+    const char* key = bytes_.get() + slot.at;
     return {{key, slot.key_size}, {key + slot.key_size, slot.value_size}, slot.expiry, slot.origin};
   }
   // The size of the entries in [begin, end) once encoded, if they shared no prefix.
@@ -66,12 +76,18 @@ class Draft {
     size_t encoded_size;
   };
 
-  void add(std::string_view prefix, const Node::Entry& entry);
+  // For an entry whose key and value have just been put at the end of the bytes.
+  void add_slot(size_t key_size, const Node::Entry& entry);
   size_t encoded_before(size_t index) const {
     return index == 0 ? 0 : slots_[index - 1].encoded_size;
   }
 
-  std::string bytes_;
+  // Makes room for so many more bytes, and for a node's slack beyond them.
+  void reserve(size_t bytes);
+
+  std::unique_ptr<char[]> bytes_;
+  size_t size_ = 0;
+  size_t capacity_ = 0;
   std::vector<Slot> slots_;
 };
 

@@ -10,11 +10,13 @@ std::string_view common_prefix(const Draft& draft, size_t begin, size_t end) {
   return first.substr(0, shared_prefix_size(first, draft[end - 1].key));
 }
 
+// `put` is `put_bytes` or `put_with_slack`.
+template <auto put>
 char* put_entry(char* to, const Row& row, size_t prefix_size) {
   to = put_varint(to, Draft::tag(row.key.size(), row.expiry));
-  to = put_bytes(to, row.key.substr(prefix_size));
+  to = put(to, row.key.substr(prefix_size));
   if (row.expiry != kNoExpiry) to = put_expiry(to, row.expiry, row.origin);
-  return put_bytes(to, row.value);
+  return put(to, row.value);
 }
 
 // Adds `shift` to each of a table of offsets. No result leaves 16 bits, so nothing carries between
@@ -65,7 +67,7 @@ NodeRef NodeBuilder::build(const Frame& frame, const Draft& draft, size_t begin,
   char* next = entries;
   for (size_t index = begin; index < end; ++index) {
     table = put_fixed<uint16_t>(table, next - entries);
-    next = put_entry(next, draft[index], prefix.size());
+    next = put_entry<put_with_slack>(next, draft[index], prefix.size());
   }
   put_fixed<uint16_t>(table, next - entries);
   node->summary_ = node->summarise();
@@ -95,7 +97,7 @@ void NodeBuilder::splice(NodeRef& reference, const Splice& change, uint64_t vers
   move_entries(node, change, size);
   if (change.adds) {
     char* const place = const_cast<char*>(node.entries()) + node.offset(change.index);
-    put_entry(place, *change.adds, node.prefix().size());
+    put_entry<put_bytes>(place, *change.adds, node.prefix().size());
   }
   put_fixed(node.data() + Node::kVersionAt, version);
   node.checksum_is_stale_ = true;

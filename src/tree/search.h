@@ -77,6 +77,12 @@ class Search {
 
   // Suffixes are short, or differ early, so a call to memcmp would cost more than its work.
   bool passes(std::string_view suffix) const {
+    // Long suffixes mostly differ within their first words too, and this takes no loop.
+    if (std::min(suffix.size(), suffix_.size()) >= sizeof(Number)) {
+      const Number own = number_at(suffix.data());
+      const Number sought = number_at(suffix_.data());
+      if (own != sought) return own < sought;
+    }
     const size_t shared = shared_prefix_size(suffix, suffix_);
     const auto next = [shared](std::string_view bytes) {
       return shared < bytes.size() ? static_cast<uint8_t>(bytes[shared]) : -1;

@@ -39,8 +39,8 @@ class MirrorReader {
 
   // Takes the continuation, unless the choice is to ship it.
   Choice take(pb::Continuation& read);
-  // The same choice for a relay's flat read, which is counted if it is to be shipped. Otherwise it must be
-  // inflated and given to `take`. Reads need not be put to this unless `may_fetch_any`.
+  // The same choice for a relay's flat read, which is counted if it is to be shipped. Otherwise it
+  // must be inflated and given to `take`. Reads need not be put to this unless `may_fetch_any`.
   bool chooses_to_ship(Policy policy, Position at);
   bool may_fetch_any(Policy policy) const;
   // The choice for a client's flat read. Unless it is to ship the read, the client must have that
