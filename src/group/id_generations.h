@@ -58,8 +58,6 @@ class IdGenerations {
   // The root of the generation that takes new rows.
   NodeId open_root() const { return generations_.back().branch.root; }
 
-  void close_if_large(tree::Edit& edit, uint64_t now_ms);
-
   // Moves. The ranges are of the keys that were written.
 
   // How far a range that begins at `low` may go if its rows are to fit.
@@ -92,6 +90,7 @@ class IdGenerations {
     std::string from;
   };
 
+  void close_if_large(tree::Edit& edit, uint64_t now_ms);
   void count_closed();
   bool can_be_dropped(const Generation& generation, uint64_t horizon_ms) const;
   bool has_rows_to_purge(const Generation& generation, uint64_t now_ms) const;

@@ -54,7 +54,7 @@ void Lookahead::read_more() {
   }
   if (read_.empty()) return;
   find_rows();
-  if (kRecentBytes == 0) find_records();
+  find_records();
 }
 
 // The loops are short, so that the processor overlaps their misses.

@@ -100,10 +100,7 @@ RetryRecords::Lookup RetryRecords::find(tree::NodeSource& nodes, const LoggedWri
   set_record_key(write, keys[0]);
   keys[1] = keys[0];
   if (write.kind != pb::Write::CANCEL) make_key_of_cancellation(write, keys[1]);
-  std::optional<IdGenerations::Found> row = table_.find_first(nodes, keys, write.record_hint);
-  if (std::string_view value; row && kRecentBytes != 0) {
-    if (const size_t key = recent_.find_first(keys, value); key < row->key) row = {key, value};
-  }
+  const std::optional<IdGenerations::Found> row = table_.find_first(nodes, keys, write.record_hint);
   if (!row) return Lookup::kNodeMissing;
   if (row->key != 0) return row->key == keys.size() ? Lookup::kAbsent : Lookup::kCancelled;
   RT_REACHED("home: a caller's ID was retried");
@@ -214,17 +211,6 @@ bool RetryRecords::record(tree::Edit& edit, const LoggedWrite& write, const pb::
   for (size_t row = 0; row < row_values_.size(); row++) {
     if (row != 0) row_keys_[row] = request_id_table::further_row_key(row_keys_[0], row);
     rows.push_back({row_keys_[row], row_values_[row], expiry_ms});
-  }
-  if (kRecentBytes != 0) {
-    if (recent_.is_full()) {
-      IdGenerations table = table_;
-      if (!table.add_packed(edit, recent_.pack())) return false;
-      table.close_if_large(edit, now_ms);
-      table_ = std::move(table);
-      recent_.clear();
-    }
-    for (const tree::Row& row : rows) recent_.add(row);
-    return true;
   }
   return table_.add(edit, rows, level_, now_ms, write.record_hint);
 }

@@ -68,7 +68,6 @@
 
 #include "base/features.h"
 #include "group/id_generations.h"
-#include "group/recent_records.h"
 #include "group/sessions.h"
 #include "proto/group.pb.h"
 #include "tree/edit.h"
@@ -196,7 +195,6 @@ class RetryRecords {
   const FeatureLevel& level_;
   Sessions sessions_;
   IdGenerations table_;
-  RecentRecords recent_;
   // The rows of the latest record, which its edit points into.
   std::vector<std::string> row_keys_;
   std::vector<std::string> row_values_;
