@@ -81,6 +81,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [few-links-on-fleets](few-links-on-fleets.md) | What 100 machines made of those two |
 | [bad-seconds-on-fleets](bad-seconds-on-fleets.md) | Traced calls, faults at the peak, and the figures of 0.7.0 |
 | [slow-relays](slow-relays.md) | Clients leave a slow relay within two seconds |
+| [flat-calls](flat-calls.md) | Calls on one key travel in sections, and become objects only where they must |
 | [sending-thread](sending-thread.md) | A second thread writes a busy server's packets |
 | [cost-of-a-turn](cost-of-a-turn.md) | The waits of a relayed call, links that take turns, and spinning |
 | [a-busy-link-looks-clogged](a-busy-link-looks-clogged.md) | Reads were refused on a link with no queue |
@@ -152,6 +153,8 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [tests-for-five-earlier-fixes](tests-for-five-earlier-fixes.md) | Fixes that had no test |
 | [layout](layout.md) | The folders and their names, and a table from the old names to the new |
 | [gates](gates.md) | One ordered list of all that a call may wait for at its home |
+| [flat-home](flat-home.md) | A home runs a packet's calls as one batch, and what each step gained |
+| [waking-reads](waking-reads.md) | Reads sleep until their leaf has been erased or loaded |
 | [simulator](simulator.md) | Whole clusters from a seed |
 | [simulated-costs](simulated-costs.md) | Giving the simulator cores and prices, running it at a scale, and what it predicts |
 | [drop-and-random](drop-and-random.md) | Workloads that nobody tuned for, and a search for the capacity that noise cannot end |
