@@ -95,6 +95,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [unlogged-losers](unlogged-losers.md) | A losing write needs no log entry |
 | [late-seconds](late-seconds.md) | What stalled loops and commits, and what a write still costs |
 | [cold-keys](cold-keys.md) | What a leaf costs that is not in the cache |
+| [store-layouts](store-layouts.md) | A plain file against differences, measured for the next format |
 | [id-generations](id-generations.md) | Callers' request IDs in generations, and moves of ranges that have many |
 | [cost-of-a-read](cost-of-a-read.md) | Descents in turn, and what did not pay |
 | [passing-an-operation-on](passing-an-operation-on.md) | A relay's cost, and why the wire stays Protocol Buffers |

@@ -4,7 +4,7 @@
 Both checksums are checked, but its rows are not validated again. A batch's leaves are sought together, and each only once.
 New nodes wait on probation in a tenth of the cache, so cold ones push no hot ones out.
 Writers are paced in the last quarter of the bound on dirty nodes, and that bound and the disk's threads follow the memory and the cores.
-No format changes. What is left is mostly the checkpoint, which writes a scattered page for each changed row.
+No format changes. What is left is mostly the checkpoint, which writes a scattered page for each changed row ([store-layouts](store-layouts.md)).
 
 ## The problem
 
@@ -52,7 +52,8 @@ Percent of the three cores, in the last row's runs.
 | `onsale` | 12 | 0 | 6 | 3 | 5 | 14 | 11 | 49 |
 
 With 5 million keys, checkpoints, reads and checks took 3% of `onsale`'s time, and not 20. That accounts for the loss on three servers.
-One run did stall, just after an overload of `uniform`: two servers reported waits of 5 s and handed their groups over, and almost nothing was served for 11 s. The shared disk is suspected, but that was not traced.
+One run did stall, just after an overload of `uniform`: two servers reported waits of 5 s and handed their groups over, and almost nothing was served for 11 s. That figure is what a server reports once a checkpoint has kept writes waiting for 5 s.
+The likely rest, which was not reproduced: a successor is chosen by its log alone, and one that is far behind in applying serves not even reads until it has caught up. A server should report that backlog with its other delays.
 
 ## What failed, or was left
 

@@ -57,6 +57,24 @@ A write descended the open generation twice, searched its leaf three times, and 
 Searching, applying and the cache took 47 and 45% of their cores before, and 43 and 39% after. They served 577,000 and 548,000 before, and 560,000 and 601,000 after.
 At 350,000 a second, where a batch has only a few writes, the gain was about 1%. The misses of a descent are still there, and overlap only in long batches.
 
+## Checksums, splits, and a table in memory
+
+With operations in sections, three servers were offered 750,000 a second for 8 s. These are single runs, which differ by 5% or more.
+
+| | Served | µs a call | The cache and its checksums, % of the cores |
+|---|---|---|---|
+| Plain `onsale` | All | 3.8, with time to spare | 3.8 |
+| With holds | All | 3.8 | 3.6 |
+| With holds and IDs | 686,000 | 4.2 | 8.1 |
+| **And 8 leaves wait for their checksums, not 256** | 668,000 | 4.3 | 6.0 |
+| And the newest records in a hash table (commit 4a543435) | 675,000 | 4.3 | 4.0 |
+
+A leaf that had waited behind 256 others had left the processor's cache. The shorter wait saves 2% in its own line, which is too little to show in the total, and changes nothing for plain writes.
+Drafts now copy short keys and values inline, and long suffixes are compared by their first words. In `group_bench` a write with an ID then took 1.53 µs against 1.61, which is within the noise.
+
+**The hash table was expected to halve an ID's cost, and gained nothing.** It took 1 MiB of records, sorted them, and put them into the open generation together. But that rebuilt nearly every leaf for a few records each,
+and IDs that were in flight at that moment still had to be sought in the tree, one at a time. It was never saved or moved, so a real one would cost more. To gain, sorted runs would have to be merged only once, and a move would then visit more trees.
+
 ## What remains
 
 Every such write is logged, and one that may meet a hold first waits for a majority's clocks, so its median is twice a plain write's. Applying is 22% of the servers' time, and about half of that is the table, mostly cache misses in a
