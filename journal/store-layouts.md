@@ -46,14 +46,14 @@ LMDB grows dearer with size. Its bytes show one reason: in a large store nearly 
 
 ## What it would buy
 
-Under `uniform`, checkpoints and the kernel's part of reads are 45% of the servers' time. At 50 million keys the plain file would save about half of that, so **about 1.3 times the rate,** and about a tenth for `onsale` (estimates).
+Under `uniform`, checkpoints and the kernel's part of reads are 45% of the servers' time. At 50 million keys the plain file would save two fifths of that, so **about 1.2 times the rate,** and 7% for `onsale` (estimates).
 That alone does not reach two and a half times what 0.8.0 bears. For nothing but scattered puts on a large store, a checkpoint would be four times as cheap, if the disk takes 7 KB for each in sequence.
 
 ## Wrong guesses
 
 - That a page written in sequence would cost 1.1 µs. With its checksum, its share of the cleaning and the sync, it costs 6 to 8.5. A quarter of spare room is too little: the cleaner then writes more than the checkpoint does.
 - That prefetching through a map, which cannot block, would hide the copy of the system call that follows. It gained nothing at either size.
-- That differences would gain nothing at 500 million keys. Inside LMDB they more than halve a change's cost, probably because the sweep writes neighbouring nodes together. That suggests a cheaper step, with no new format, which was not tried: checkpoint leaves in runs of IDs. It would need the log to be kept for a whole sweep.
+- That differences would gain nothing at 500 million keys. Inside LMDB they more than halve a change's cost, probably because the sweep writes neighbouring nodes together.
 
 ## What the real thing needs
 
