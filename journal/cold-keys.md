@@ -55,6 +55,17 @@ With 5 million keys, checkpoints, reads and checks took 3% of `onsale`'s time, a
 One run did stall, just after an overload of `uniform`: two servers reported waits of 5 s and handed their groups over, and almost nothing was served for 11 s. That figure is what a server reports once a checkpoint has kept writes waiting for 5 s.
 The likely rest, which was not reproduced: a successor is chosen by its log alone, and one that is far behind in applying serves not even reads until it has caught up. A server should report that backlog with its other delays.
 
+## Six servers, with relays
+
+With six servers of one core, 100 million keys, 100 clients, TLS and a round trip of 2 ms, `uniform` costs the servers 38 to 43 µs a call, and the cheaper reads raised what is borne by only about a fifth: to 100,000, 119,000 and 119,000, against 83,000, 100,000 and 100,000.
+One profile of that shape, with operations in sections and at 110,000 a second, shows two reasons. Its clients had only two cores, so it was not run at saturation.
+
+- **Cold keys are only 13 of the 42 µs:** checkpoints 7, the kernel's reads 3, checking and the cache 3. Searching and applying are 4. Most of the rest goes on packets, turns and syncs, since the servers sent a packet for every three or four calls.
+- **Three servers lead every group.** The planner chose three relays, and a relay leads nothing. Both relays of one set of replicas left its third server all twelve of its groups, and so the reads of half the keys.
+  That server also applies and checkpoints as much as any other, on the same core. It was 83% busy, and its two relays 65 and 67%. A hot range in that half has no other leader in its set to go to.
+
+So the next gain at this shape is probably in letting a relay lead while its set's only leader is full. That was not tried.
+
 ## What failed, or was left
 
 | | |
