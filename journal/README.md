@@ -110,6 +110,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [openings](openings.md) | Where the time of an opening goes, and what shortens it |
 | [openings-before-relays](openings-before-relays.md) | The first trace of an opening, in the simulator |
 | [cold-start](cold-start.md) | Where a cold start's time goes, relays that went on leading, and a crowd that was not counted |
+| [one-overload](one-overload.md) | An overload is judged for all of a client's windows together |
 | [busy-clients-go-direct](busy-clients-go-direct.md) | A client that fills its own packets goes past the relays |
 | [whole-queues](whole-queues.md) | A boundary inside a queue costs every `take` a visit, and the plan now counts that |
 | [small-clusters-spread](small-clusters-spread.md) | What limits six servers: leaders are gathered only where that saves many links |

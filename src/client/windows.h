@@ -8,12 +8,13 @@
 // Latency alone narrows nothing, but a queue on the link counts as a mark (transit.h). Reads and
 // writes have separate windows, so that neither waits behind the other.
 //
-// A queue that keeps growing is a surge at first, and is waited out. Once it has grown for longer
-// than a surge lasts, or holds more than a surge's worth of calls, it is an overload: from then on,
-// and for as long as there is an excess, calls are refused after a short wait. An overloaded
-// cluster keeps moving its ranges, so meanwhile no other queue is given a whole surge. A queue that
-// only stands or drains is never refused. One that is too long only for some calls' short timeouts
-// is an overload only to the calls that are no more patient than those.
+// Queues that keep growing are a surge at first, and are waited out. Once the longest wait has
+// grown for longer than a surge lasts, or is itself as long, the client is in an overload. That is
+// judged for all its windows together, since an overloaded cluster keeps moving its ranges. From
+// then on, and for as long as there is an excess, congested windows refuse their calls after a
+// short wait. Queues that only stand or drain are never refused. One that is too long only for some
+// calls' short timeouts is an overload only to the calls that are no more patient than those. See
+// journal/one-overload.md.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -100,26 +101,12 @@ class Windows {
     Ticket ticket;
     Instant since;
   };
-  // For how long a queue has grown steadily, both in its length and in its backlog. The queue of
-  // callers who each wait for an answer cannot do that.
-  struct Growth {
-    Instant noted_at{};
+  // What waits in all the windows.
+  struct Queues {
+    Instant at{};
     size_t length = 0;
+    // The longest of any congested window.
     Duration backlog{};
-    Duration lasted{};
-
-    void note(size_t new_length, Duration new_backlog, Instant now);
-  };
-  struct Overload {
-    Instant until{};
-    // Calls with a longer timeout are not refused.
-    Duration longest_timeout{};
-
-    // Zero once it is over.
-    Duration reach(Instant now) const { return now < until ? longest_timeout : Duration{}; }
-    void extend(Duration timeout, Duration length, Instant now) {
-      *this = {now + length, std::max(reach(now), timeout)};
-    }
   };
   struct Window {
     float width = 0;
@@ -134,19 +121,21 @@ class Windows {
     uint32_t refusals = 0;
 
     Instant marked_at{};
-    Overload overload;
-    // When its backlog was last looked at, and what that was, if the window was congested then.
-    Instant reviewed_at{};
-    std::optional<Duration> reviewed_backlog;
-    Growth growth;
+    // In an overload, it holds only a short queue until then.
+    Instant sheds_until{};
 
+    // The time over which the queued calls came. A burst has none, however long it takes to serve.
+    Duration backlog() const { return newest_came_at - queue.begin()->second.since; }
+    // A group that marks nothing is away, and what piled up meanwhile gets its chance to drain.
+    bool is_congested(Instant now) const;
     bool has_room() const { return static_cast<float>(out) < width; }
   };
 
   Window& window_of(Key key);
-  static uint32_t take_places(Window& window, uint32_t count);
+  uint32_t take_places(Window& window, uint32_t count);
   void answered(Window& window, Instant sent_at, bool marked, Instant now) const;
-  void review_total(Instant now);
+  void review(Instant now);
+  bool has_grown_for_a_surge(const Queues& queues);
   bool must_refuse_first(Window& window, Instant now);
 
   const WindowSettings settings_;
@@ -154,13 +143,17 @@ class Windows {
   absl::btree_set<Key> queueing_;
   // The call that `next` last gave, which does not go to the back of the queue.
   uint64_t called_ = 0;
-  // The latest of all the windows'.
-  Overload overload_;
-  // How many calls were queued in all windows at the last count, and whether that was fewer than at
-  // the one before. No overload begins while it is, since the cluster is catching up.
-  Instant counted_at_{};
-  size_t total_queued_ = 0;
-  bool is_draining_ = false;
+
+  // As of the last review, and the calls that have been sent and refused since.
+  Queues reviewed_;
+  uint64_t sent_ = 0;
+  uint64_t refused_ = 0;
+  // As of the last step of growth, and since when every step has grown.
+  Queues stepped_;
+  Instant growing_since_{};
+  // Until then, calls whose timeout is no longer than this may be refused.
+  Instant overloaded_until_{};
+  Duration longest_refused_timeout_{};
 };
 
 }  // namespace roamtree::client

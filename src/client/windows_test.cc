@@ -13,7 +13,8 @@ constexpr Duration kRoundTrip = 10ms;
 class WindowsTest : public testing::Test {
  protected:
   void call(int count) {
-    while (count-- > 0) enter({.serial = next_serial++, .is_new = true, .timeout = timeout});
+    while (count-- > 0)
+      enter({.serial = next_serial++, .is_new = true, .timeout = timeout, .began_at = now});
   }
 
   void enter(const Windows::Ticket& ticket) {
@@ -135,6 +136,34 @@ TEST_F(WindowsTest, AnOverloadThatMovesToAnotherGroupGetsNoSecondSurge) {
   busy = {GroupId{2}};
   offer(20, 800ms);
   EXPECT_LT(queued(), 100);
+}
+
+TEST_F(WindowsTest, AnOverloadIsFoundAsSoonThoughItsRangeKeepsMoving) {
+  for (uint32_t group = 2; group <= 5; group++) {
+    EXPECT_EQ(refused, 0);
+    offer(8, 950ms);
+    for (; out > 0; out--, served++) windows.leave(busy);
+    const GroupId former = std::exchange(busy, {GroupId{group}}).group;
+    for (Windows::Ticket ticket : windows.recall(former, [](const auto&) { return true; })) {
+      ticket.is_new = false;
+      enter(ticket);
+    }
+  }
+  EXPECT_GT(refused, 0);
+}
+
+TEST_F(WindowsTest, BriefQueuesNearCapacityDoNotKeepAnOverloadAlive) {
+  const auto offer_with_bursts = [&] {
+    for (int burst = 0; burst < 5; burst++) {
+      offer(9, 40ms);
+      offer(3, 400ms);
+    }
+  };
+  offer(20, 5s);
+  offer_with_bursts();
+  const int refused_before = refused;
+  offer_with_bursts();
+  EXPECT_EQ(refused, refused_before);
 }
 
 TEST_F(WindowsTest, InAnOverloadAnOldCallIsNotTriedAgain) {
