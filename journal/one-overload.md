@@ -2,7 +2,7 @@
 
 A client judges an overload by its longest wait and the total of its queues, and no longer for each window.
 While it lasts, any congested window refuses calls after 100 ms, and then after 20. It ends a second after refusals fall below one call in 20.
-At twice what is borne, more calls are in time, and late refusals take under 500 ms where they took up to 1.8 s.
+At twice what is borne, more calls are in time, and late refusals take under 500 ms where they took up to 1.2 s.
 **It may refuse at a rate that was borne before,** since it finds three seconds of growth more surely. Compare it on a fleet before it is released.
 The calls of an overload's first three seconds still wait for seconds.
 
