@@ -136,6 +136,7 @@ struct AtomicOptions {
   std::optional<RequestId> request_id;
   bool make_request_id = false;
   Timeout timeout;
+  std::function<bool()> should_give_up = {};
 };
 
 struct AddOptions {
@@ -201,7 +202,7 @@ inline std::string end_of_keys() {
   return bound;
 }
 
-// In these three, `request_id`, `timeout` and `make_request_id` are as in WriteOptions. The ID
+// In these three, the fields that WriteOptions also has are as there, but for `ttl`. The ID
 // covers the whole operation, and belongs to the first span's first key, or to `from`.
 struct ClaimOptions {
   // The claimed keys are erased this long after the claim.
@@ -216,6 +217,7 @@ struct ClaimOptions {
   std::optional<RequestId> request_id;
   Timeout timeout;
   bool make_request_id = false;
+  std::function<bool()> should_give_up = {};
 };
 
 struct TakeOptions {
@@ -224,6 +226,7 @@ struct TakeOptions {
   std::optional<RequestId> request_id;
   Timeout timeout;
   bool make_request_id = false;
+  std::function<bool()> should_give_up = {};
 };
 
 struct EraseRangeOptions {
@@ -231,6 +234,7 @@ struct EraseRangeOptions {
   // It counts from the last progress, so that a range may be of any size.
   Timeout timeout;
   bool make_request_id = false;
+  std::function<bool()> should_give_up = {};
 };
 
 // One node on the path of a lookup.

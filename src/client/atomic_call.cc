@@ -47,7 +47,7 @@ class AtomicCall final : public Call {
   // A call that has a `subject`, such as "The add", stands for one operation and not for its steps.
   AtomicCall(std::vector<AtomicStep> steps, AtomicOptions options, Client::Callback done,
              std::string_view subject = "")
-      : steps_(std::move(steps)), options_(options), done_(std::move(done)), subject_(subject) {}
+      : steps_(std::move(steps)), options_(std::move(options)), done_(std::move(done)), subject_(subject) {}
 
   std::string input_error() const override {
     if (subject_.empty()) return steps_error(steps_);
@@ -71,6 +71,8 @@ class AtomicCall final : public Call {
   }
   void set_request_id(const RequestId& id) override { result_.request_id = id; }
   void switch_to_request_id() override { options_.make_request_id = true; }
+  bool should_give_up() const override { return may_be_given_up() && options_.should_give_up(); }
+  bool may_be_given_up() const override { return options_.should_give_up != nullptr; }
 
   Next take(pb::Reply& reply) override {
     pb::StepResults results;
@@ -110,7 +112,7 @@ class AtomicCall final : public Call {
 
 std::unique_ptr<Call> atomic_call(std::vector<AtomicStep> steps, AtomicOptions options,
                                   Client::Callback done) {
-  return std::make_unique<AtomicCall>(std::move(steps), options, std::move(done));
+  return std::make_unique<AtomicCall>(std::move(steps), std::move(options), std::move(done));
 }
 
 std::unique_ptr<Call> add_call(std::string key, int64_t delta, const AddOptions& options,

@@ -21,12 +21,15 @@ class TravelCall : public ResultCall {
   bool keeps_request_id() const override { return made_id_ && place().visits() > 0; }
   void switch_to_request_id() override { makes_request_id_ = true; }
   bool renews_deadline() const override { return false; }
+  bool should_give_up() const override { return may_be_given_up() && should_give_up_(); }
+  bool may_be_given_up() const override { return should_give_up_ != nullptr; }
 
  protected:
   TravelCall(pb::Write::Kind kind, const auto& options, Client::Callback done)
       : ResultCall(std::move(done)),
         kind_(kind),
         given_id_(options.request_id),
+        should_give_up_(options.should_give_up),
         returns_request_id_(options.make_request_id),
         makes_request_id_(options.make_request_id) {}
 
@@ -51,6 +54,7 @@ class TravelCall : public ResultCall {
  private:
   const pb::Write::Kind kind_;
   const std::optional<RequestId> given_id_;
+  const std::function<bool()> should_give_up_;
   const bool returns_request_id_;
   bool makes_request_id_;
   std::optional<RequestId> made_id_;
