@@ -23,7 +23,11 @@ inline Rejection unsupported(std::string_view why) {
   return Rejection("UNSUPPORTED " + std::string(why));
 }
 
+inline constexpr std::string_view kNotAnInteger = "ERR value is not an integer or out of range";
+
 // Takes an integer only in its one plain spelling, as Redis does.
+std::optional<int64_t> parse_integer(std::string_view text);
+// The same, but it throws a Rejection.
 int64_t to_integer(std::string_view text);
 // Whether `words`, which has a space on either side of each, holds this one. It ignores case.
 bool is_among(std::string_view word, std::string_view words);
@@ -43,6 +47,8 @@ class Arguments {
   std::string_view peek() const;
   std::string take();
   int64_t take_integer() { return to_integer(take()); }
+  // An integer from 1 to `most`. An error calls it `name`.
+  uint32_t take_count(std::string_view name, int64_t most);
   // Takes the next word only if it is this one.
   bool take_if(std::string_view word);
   void expect_end() const;
@@ -50,6 +56,15 @@ class Arguments {
  private:
   Words words_;
   size_t taken_ = 0;
+};
+
+// Options of which a command may have only one, though as in Redis it may repeat that.
+struct Choice {
+  // Takes the next word if it is one of these options, and its argument if it has one.
+  bool take_if(Arguments& arguments, std::initializer_list<std::string_view> options);
+
+  std::string_view name;
+  std::string argument;
 };
 
 }  // namespace roamtree::gateway

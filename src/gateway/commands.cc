@@ -37,6 +37,13 @@ constexpr auto kCommands = std::to_array<Command>({
     {"getset", 3, kWrite, kFirst, getset, "Store a value, and return the one before"},
     {"getdel", 2, kWrite, kFirst, getdel, "Remove a key, and return its value"},
     {"unlink", -2, kWrite, kAll, del, "The same as DEL"},
+    {"rt.atomic", -3, kWrite, kNone, atomic, "Run steps on any keys at one instant, or none"},
+    {"rt.claim", -7, kWrite, kNone, claim, "Insert adjacent keys: count value SPAN prefix 01 20"},
+    {"rt.take", -3, kWrite, kNone, take, "Remove and return the first rows: from to [limit]"},
+    {"rt.delrange", 3, kWrite, kNone, delete_range, "Remove the keys of a range: from to"},
+    {"rt.count", 3, kRead, kNone, count_range, "The number of keys in a range: from to"},
+    {"rt.watch", -3, kRead, kNone, watch_range, "The changes to a range: from to [RESUME token]"},
+    {"rt.prepare", 4, kWrite, kNone, prepare, "Spread a range before its traffic: from to seconds"},
     {"rt.id", 1, kConnection, kNone, new_id, "A new request ID for RT.ONCE"},
     {"rt.overlap", -1, kConnection, kNone, overlap, "Which commands run together: none|reads|all"},
     {"ping", -1, kConnection, kNone, ping, "Whether the gateway reaches its cluster"},
@@ -136,7 +143,8 @@ std::optional<Job> plan_transaction(std::string_view name, Context& context) {
 void check_prefixes(const Job& job, const Prefixes* prefixes) {
   if (prefixes == nullptr || !job.is_write()) return;
   for (const Call& call : job.calls) {
-    if (call.is_for_impossible_row() || contains_key(prefixes->writable(), call.key)) continue;
+    if (call.operation || call.is_for_impossible_row()) continue;
+    if (contains_key(prefixes->writable(), call.key)) continue;
     throw Rejection("NOPERM " + prefixes->explain_refusal("write '" + escape(call.key) + "'"));
   }
 }

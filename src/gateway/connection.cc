@@ -30,10 +30,9 @@ Connection::Connection(Stream stream, std::string host, SharedState& shared_stat
                     [this, &sequencer](Ticket ticket, Call call) {
                       sequencer.add(caller_, ticket, std::move(call));
                     },
-                    {.take =
-                         [this, &sequencer](Ticket ticket, const std::string& key) {
-                           sequencer.take_place(caller_, ticket, key);
-                         },
+                    {.take = [this, &sequencer](
+                                 Ticket ticket,
+                                 const Call& call) { sequencer.take_place(caller_, ticket, call); },
                      .give_up = [this, &sequencer](
                                     Ticket ticket) { sequencer.give_up_place(caller_, ticket); }}),
       client_timeout_(shared_state.settings.client_timeout),

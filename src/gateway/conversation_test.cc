@@ -57,13 +57,13 @@ class ConversationTest : public testing::Test {
   std::vector<Running> calls;
   int places = 0;
   SharedState shared_state{{}, Random(1)};
-  Conversation conversation{shared_state,
-                            1,
-                            [this](Ticket ticket, const Call& call) {
-                              calls.push_back({ticket, call.key + call.scan.from});
-                            },
-                            {.take = [this](Ticket, const std::string&) { places++; },
-                             .give_up = [this](Ticket) { places--; }}};
+  Conversation conversation{
+      shared_state,
+      1,
+      [this](Ticket ticket, const Call& call) {
+        calls.push_back({ticket, call.key + call.scan.from});
+      },
+      {.take = [this](Ticket, const Call&) { places++; }, .give_up = [this](Ticket) { places--; }}};
 };
 
 TEST_F(ConversationTest, WhileOthersHaveSpentTheBudgetOfRowsOnlyOneKeyIsReadAtATime) {

@@ -261,23 +261,10 @@ void Gateway::note_departure(Connection& connection) {
 }
 
 void Gateway::start(Origin origin, Call call, Timeout timeout) {
-  const auto done = [this, origin](Result result) { hand_back({origin, std::move(result)}); };
-  call.write.timeout = timeout;
-  call.scan.timeout = timeout;
-  switch (call.kind) {
-    case Call::Kind::kGet:
-      return client_.get(std::move(call.key), {.timeout = timeout}, done);
-    case Call::Kind::kScan:
-      return client_.scan(std::move(call.scan), done);
-    case Call::Kind::kInsert:
-      return client_.insert(std::move(call.key), std::move(call.value), call.write, done);
-    case Call::Kind::kPut:
-      return client_.put(std::move(call.key), std::move(call.value), call.write, done);
-    case Call::Kind::kErase:
-      return client_.erase(std::move(call.key), call.write, done);
-    case Call::Kind::kPing:
-      return client_.ping(ping_timeout(), done);
-  }
+  if (call.kind == Call::Kind::kPing) timeout = ping_timeout();
+  make_call(client_, std::move(call), timeout, [this, origin](Result result) {
+    hand_back({origin, std::move(result)});
+  });
 }
 
 // Runs on the library's thread.

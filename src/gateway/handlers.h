@@ -28,6 +28,19 @@ Job new_id(Arguments& arguments, Context& context);
 // The commands that read keys in order (scan_commands.cc).
 Job scan(Arguments& arguments, Context& context);
 Job range(Arguments& arguments, Context& context);
+// A pair of a key and a value for each row of the first result.
+std::string render_rows(Results results);
+
+// Those that do something else with a range (range_commands.cc).
+Job take(Arguments& arguments, Context& context);
+Job delete_range(Arguments& arguments, Context& context);
+Job count_range(Arguments& arguments, Context& context);
+Job prepare(Arguments& arguments, Context& context);
+Job watch_range(Arguments& arguments, Context& context);
+
+// Those that have steps (purchase_commands.cc).
+Job atomic(Arguments& arguments, Context& context);
+Job claim(Arguments& arguments, Context& context);
 
 // The commands that set a connection up, or end it (connection_commands.cc).
 Job hello(Arguments& arguments, Context& context);

@@ -78,7 +78,8 @@ class HotKeyTest : public testing::Test, private Clock {
     user.began_at = time;
     const Call::Kind kind = user.pipeline[user.command];
     user.waits_for_budget = kind == Call::Kind::kErase;
-    if (user.waits_for_budget) return sequencer.take_place(user.caller, {}, "seat");
+    if (user.waits_for_budget)
+      return sequencer.take_place(user.caller, {}, {Call::Kind::kErase, "seat"});
     sequencer.add(user.caller, {}, {kind, "seat"});
   }
   void reply(User& user) {

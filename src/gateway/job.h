@@ -3,13 +3,12 @@
 #pragma once
 
 #include <functional>
-#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "base/keys.h"
-#include "roamtree/client.h"
+#include "gateway/call.h"
 
 namespace roamtree::gateway {
 
@@ -27,46 +26,23 @@ struct RowBudget {
   bool is_spent() const { return used >= limit; }
 };
 
-struct Call {
-  enum class Kind { kGet, kScan, kInsert, kPut, kErase, kPing };
-
-  Kind kind = Kind::kGet;
-  std::string key;
-  std::string value;
-  WriteOptions write;
-  ScanOptions scan;
-
-  bool is_write() const {
-    return kind == Kind::kInsert || kind == Kind::kPut || kind == Kind::kErase;
-  }
-  // Whether it reads or erases a row that is too large to exist. Its result is then kNo.
-  bool is_for_impossible_row() const {
-    if (kind != Kind::kGet && kind != Kind::kErase) return false;
-    return !is_key(key) || (write.if_value && write.if_value->size() > kMaxValueBytes);
-  }
-  // The keys that it may read or write. There are none for a ping, and a scan's bounds may enclose
-  // nothing.
-  std::optional<KeyRange> range() const {
-    if (kind == Kind::kPing) return std::nullopt;
-    if (kind != Kind::kScan) return KeyRange{key, successor_of(key)};
-    if (!is_below(scan.from, scan.to)) return std::nullopt;
-    return KeyRange{scan.from, scan.to};
-  }
-};
-
 // Names one call of one of a connection's jobs.
 struct Ticket {
   uint64_t job = 0;
   size_t call = 0;
 };
 
+using Results = std::span<const Result>;
+
 struct Job {
   // The calls are made in waves of kMaxRows, and those of a wave take effect in any order.
   std::vector<Call> calls;
   // Builds the reply. It is called only if every outcome is kDone or kNo.
-  std::function<std::string(std::span<const Result>)> render;
+  std::function<std::string(Results)> render;
   // If not, the values in the results are dropped after each wave.
   bool needs_values = true;
+  // Whether its command is roamtree's own, so that bad input is not what Redis would accept.
+  bool is_own = false;
   // The reply of a job that has no calls.
   std::string reply;
   // Whether the job waits for the jobs before it, and those after it wait for it.
@@ -76,5 +52,12 @@ struct Job {
 
   bool is_write() const { return !calls.empty() && calls.front().is_write(); }
 };
+
+// The job of one of roamtree's own commands, whose one call is of the kind kOther.
+inline Job job_of(Operation operation, std::function<std::string(Results)> render) {
+  return {.calls = {Call::of(Call::Kind::kOther, std::move(operation))},
+          .render = std::move(render),
+          .is_own = true};
+}
 
 }  // namespace roamtree::gateway

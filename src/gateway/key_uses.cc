@@ -1,5 +1,6 @@
 #include "gateway/key_uses.h"
 
+#include <algorithm>
 #include <ranges>
 #include <utility>
 
@@ -19,31 +20,41 @@ void KeyUses::Use::note(Instant now, uint64_t user) {
 }
 
 void KeyUses::note(Instant now, uint64_t connection, const Call& call) {
-  if (call.kind == Call::Kind::kScan) {
-    if (auto range = call.range()) scans_.push_back({std::move(*range), connection, now});
-    if (scans_.size() <= kMostScans) return;
-    forgotten_scans_.note(scans_.front().at, scans_.front().connection);
-    return scans_.pop_front();
+  for (const auto keys : {call.written_keys(), call.read_keys()}) {
+    for (const std::string& key : keys) note_key(now, connection, key);
   }
+  if (auto range = call.range()) scans_.push_back({std::move(*range), connection, now});
+  if (scans_.size() <= kMostScans) return;
+  forgotten_scans_.note(scans_.front().at, scans_.front().connection);
+  scans_.pop_front();
+}
+
+void KeyUses::note_key(Instant now, uint64_t connection, const std::string& key) {
   if (newer_.keys.size() >= kKeysPerGeneration) {
     forgotten_keys_ = std::exchange(older_.any, newer_.any);
     older_.keys = std::exchange(newer_.keys, {});
     newer_.keys.reserve(kKeysPerGeneration);
   }
-  newer_.keys[absl::HashOf(call.key)].note(now, connection);
+  newer_.keys[absl::HashOf(key)].note(now, connection);
   newer_.any.note(now, connection);
 }
 
-bool KeyUses::by_another_since(Instant time, uint64_t connection, const std::string& key) const {
+bool KeyUses::by_another_since(Instant time, uint64_t connection, const Call& write) const {
   const auto counts = [&](const Use& use) { return use.latest_not_by(connection) >= time; };
   if (counts(forgotten_keys_) || counts(forgotten_scans_)) return true;
-  for (const Generation* generation : {&newer_, &older_}) {
-    const auto found = generation->keys.find(absl::HashOf(key));
-    if (found != generation->keys.end() && counts(found->second)) return true;
+  if (write.writes_range() && counts(newer_.any)) return true;
+  const std::span<const std::string> keys = write.written_keys();
+  for (const std::string& key : keys) {
+    for (const Generation* generation : {&newer_, &older_}) {
+      const auto found = generation->keys.find(absl::HashOf(key));
+      if (found != generation->keys.end() && counts(found->second)) return true;
+    }
   }
   for (const Scan& scan : std::views::reverse(scans_)) {
     if (scan.at < time) break;
-    if (scan.connection != connection && scan.range.contains(key)) return true;
+    if (scan.connection == connection) continue;
+    const auto is_in_scan = [&](const std::string& key) { return scan.range.contains(key); };
+    if (write.writes_range() || std::ranges::any_of(keys, is_in_scan)) return true;
   }
   return false;
 }

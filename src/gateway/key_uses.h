@@ -9,15 +9,16 @@
 #include <string>
 
 #include "base/clock.h"
-#include "gateway/job.h"
+#include "gateway/call.h"
 
 namespace roamtree::gateway {
 
 class KeyUses {
  public:
   void note(Instant now, uint64_t connection, const Call& call);
-  // Whether a call of another connection may have used the key at `time` or later.
-  bool by_another_since(Instant time, uint64_t connection, const std::string& key) const;
+  // Whether a call of another connection may have used a key that `write` may change, at `time` or
+  // later. Any key counts for a write to a range.
+  bool by_another_since(Instant time, uint64_t connection, const Call& write) const;
 
  private:
   struct Use {
@@ -41,6 +42,8 @@ class KeyUses {
     uint64_t connection = 0;
     Instant at{};
   };
+
+  void note_key(Instant now, uint64_t connection, const std::string& key);
 
   Generation newer_;
   Generation older_;

@@ -34,9 +34,18 @@ std::string reply_to(const Job& job, std::span<const Result> results) {
   }
   if (bad == nullptr) return reply::error("REFUSED " + failed->message);
   if (Prefixes::is_refusal(bad->message)) return reply::error("NOPERM " + bad->message);
-  // Redis has no request IDs, and would have run any other command that gets this far.
-  const bool has_id = job.calls.front().write.request_id.has_value();
-  return reply::error((has_id ? "ERR " : "UNSUPPORTED ") + bad->message);
+  return reply::error((job.is_own ? "ERR " : "UNSUPPORTED ") + bad->message);
+}
+
+// They overlap only where they are equal.
+void append_ranges(const Call& call, std::vector<KeyRange>& ranges) {
+  const std::optional<KeyRange> range = call.range();
+  for (const auto keys : {call.written_keys(), call.read_keys()}) {
+    for (const std::string& key : keys) {
+      if (!range || !range->contains(key)) ranges.push_back({key, successor_of(key)});
+    }
+  }
+  if (range) ranges.push_back(*range);
 }
 
 }  // namespace
@@ -45,9 +54,8 @@ void Pipeline::add(Job job, size_t bytes) {
   RT_CHECK(!in_doubt_ && !broken_off_);
   Entry entry{.bytes = bytes + job.reply.size(), .is_finished = job.calls.empty()};
   for (const Call& call : job.calls) {
-    entry.rows += call.kind == Call::Kind::kScan ? call.scan.limit : 1;
-    if (job.runs_alone) continue;
-    if (std::optional<KeyRange> range = call.range()) entry.ranges.push_back(std::move(*range));
+    entry.rows += call.rows();
+    if (!job.runs_alone) append_ranges(call, entry.ranges);
   }
   entry.rows = std::min(entry.rows, kMaxRows);
   entry.job = std::move(job);
@@ -61,7 +69,7 @@ std::vector<std::string> Pipeline::keys_to_write() const {
   std::vector<std::string> keys;
   for (const Entry& entry : entries_ | std::views::drop(started_)) {
     for (const Call& call : entry.job.calls) {
-      if (call.is_write()) keys.push_back(call.key);
+      keys.insert(keys.end(), call.written_keys().begin(), call.written_keys().end());
     }
   }
   return keys;
@@ -102,7 +110,7 @@ void Pipeline::take_places(uint64_t job) {
   if (std::exchange(entry.has_places, true)) return;
   for (size_t index = 0; index < entry.job.calls.size(); index++) {
     const Call& call = entry.job.calls[index];
-    if (!call.is_for_impossible_row()) places_.take({job, index}, call.key);
+    if (!call.is_for_impossible_row()) places_.take({job, index}, call);
   }
 }
 

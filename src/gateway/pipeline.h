@@ -35,7 +35,7 @@ using StartCall = std::function<void(Ticket, Call)>;
 // Keeps other connections' calls behind the writes of a job that takes several waves, or waits for
 // the budget of rows.
 struct Places {
-  std::function<void(Ticket, const std::string& key)> take = [](Ticket, const std::string&) {};
+  std::function<void(Ticket, const Call&)> take = [](Ticket, const Call&) {};
   // For a call that will not be made after all.
   std::function<void(Ticket)> give_up = [](Ticket) {};
 };

@@ -8,7 +8,6 @@ namespace roamtree::gateway {
 namespace {
 
 using Kind = Call::Kind;
-using Results = std::span<const Result>;
 using Render = std::string (*)(Results results, Protocol protocol);
 
 // What TTL says instead of a time.
@@ -110,23 +109,6 @@ Rejection bad_set() {
   return Rejection("ERR syntax error: SET takes [NX | XX | IFEQ value] [EX s | PX ms] [GET]");
 }
 
-// Options of which a SET may have only one, though as in Redis it may repeat that.
-struct Choice {
-  // Takes the next word if it is one of these options, and its argument if it has one.
-  bool take_if(Arguments& arguments, std::initializer_list<std::string_view> options) {
-    const auto* found = std::ranges::find_if(
-        options, [&](std::string_view option) { return arguments.take_if(option); });
-    if (found == options.end()) return false;
-    if (!name.empty() && name != *found) throw bad_set();
-    name = *found;
-    if (!is_among(name, " nx xx keepttl ")) argument = arguments.take();
-    return true;
-  }
-
-  std::string_view name;
-  std::string argument;
-};
-
 void take_set_options(Arguments& arguments, Call& call) {
   Choice condition;
   Choice expiry;
@@ -211,9 +193,10 @@ Job once(Arguments& arguments, Context& context) {
   if (command != nullptr && command->access == Command::Access::kWrite && command->plan != once) {
     Job job = plan_next_command(arguments, context);
     job.calls.front().write.request_id = id;
-    if (job.calls.size() == 1) return job;
+    job.is_own = true;
+    if (job.calls.size() == 1 && command->plan != prepare) return job;
   }
-  throw Rejection("ERR RT.ONCE takes a request ID, and then a command that writes one key.");
+  throw Rejection("ERR RT.ONCE takes a request ID, and then a write that is one operation.");
 }
 
 Job new_id(Arguments& /*arguments*/, Context& /*context*/) {

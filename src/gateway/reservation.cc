@@ -30,6 +30,11 @@ void Reservation::note_write(Instant now, uint64_t connection) {
 
 bool Reservation::defers(uint64_t connection, const Call& call) const {
   if (keys_.empty() || connection == connection_) return false;
+  const auto is_reserved = [&](const std::string& key) {
+    return std::ranges::binary_search(keys_, key);
+  };
+  if (std::ranges::any_of(call.written_keys(), is_reserved)) return true;
+  if (std::ranges::any_of(call.read_keys(), is_reserved)) return true;
   const std::optional<KeyRange> range = call.range();
   if (!range) return false;
   const auto first = std::ranges::lower_bound(keys_, range->low);

@@ -69,7 +69,9 @@ std::string render_page(const Rows& rows, const Page& page, Cursors& cursors) {
   return reply::array(2) + reply::bulk(cursor) + reply::array(count) + keys;
 }
 
-std::string render_rows(std::span<const Result> results) {
+}  // namespace
+
+std::string render_rows(Results results) {
   std::string rows = reply::array(results.front().rows.size());
   const std::string pair = reply::array(2);
   for (const RowView row : results.front().rows) {
@@ -79,8 +81,6 @@ std::string render_rows(std::span<const Result> results) {
   }
   return rows;
 }
-
-}  // namespace
 
 Job scan(Arguments& arguments, Context& context) {
   const std::string cursor = arguments.take();
@@ -98,12 +98,9 @@ Job scan(Arguments& arguments, Context& context) {
 
 Job range(Arguments& arguments, Context& /*context*/) {
   ScanOptions options{.from = arguments.take(), .to = arguments.take()};
-  options.limit = arguments.take_integer();
   // A limit that is too large is refused and not lowered, because fewer rows than were asked for
   // must mean that there are no more.
-  if (options.limit < 1 || options.limit > kMaxRows) {
-    throw Rejection(fmt::format("ERR The limit must be from 1 to {}.", kMaxRows));
-  }
+  options.limit = arguments.take_count("limit", kMaxRows);
   options.reverse = arguments.take_if("rev");
   arguments.expect_end();
   return {.calls = {{.kind = Call::Kind::kScan, .scan = options}}, .render = render_rows};

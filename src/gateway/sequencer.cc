@@ -22,16 +22,16 @@ Result refusal(std::string message) {
   return {.outcome = Outcome::kRefused, .message = std::move(message)};
 }
 
-// The part of a scan that comes before it reaches the key, if there is any.
-std::optional<Call> shorten(const Call& call, const std::string& key) {
+// The part of a scan that comes before it reaches the keys, if there is any.
+std::optional<Call> shorten(const Call& call, const KeyRange& keys) {
   if (call.kind != Call::Kind::kScan || call.scan.limit == 0) return std::nullopt;
   // The library must see a bound that is too long, to refuse it.
   if (std::max(call.scan.from.size(), call.scan.to.size()) > kMaxKeyBytes + 1) return std::nullopt;
   Call part = call;
-  if (call.scan.reverse) {
-    part.scan.from = successor_of(key);
-  } else if (key > call.scan.from) {
-    part.scan.to = key;
+  if (call.scan.reverse && !keys.high.empty()) {
+    part.scan.from = keys.high;
+  } else if (!call.scan.reverse && keys.low > call.scan.from) {
+    part.scan.to = keys.low;
   } else {
     return std::nullopt;
   }
@@ -46,19 +46,20 @@ void Sequencer::add(Caller& caller, Ticket ticket, Call call) {
   added_.push_back({.origin = {caller.connection, ticket, number},
                     .call = std::move(call),
                     .caller = &caller,
-                    .date = number == 0 ? CallDate{} : writes_.at(number).member.date,
+                    .date = number == 0 ? CallDate{} : writes_.at(number).entry.member().date,
                     .has_taken_place = number != 0});
 }
 
-void Sequencer::take_place(Caller& caller, Ticket ticket, const std::string& key) {
+void Sequencer::take_place(Caller& caller, Ticket ticket, const Call& call) {
   const Instant now = clock_.now();
   CallDate date = caller.presence.date_call(now);
   // No reply leaves while it waits, so the one before it is no evidence against later calls.
   date.earliest = std::min(date.earliest, caller.presence.busy_since());
-  add_write(caller, ++last_number_, key, date);
+  Write& write = add_write(caller, ++last_number_, call, date);
+  write.taken_by = &caller;
+  write.entry.set_unawaited(true);
   places_.emplace(std::tuple(caller.connection, ticket.job, ticket.call), last_number_);
-  unawaited_.emplace(std::pair(key, last_number_), &caller);
-  uses_.note(now, caller.connection, {.kind = Call::Kind::kErase, .key = key});
+  uses_.note(now, caller.connection, call);
 }
 
 void Sequencer::give_up_place(const Caller& caller, Ticket ticket) {
@@ -68,16 +69,10 @@ void Sequencer::give_up_place(const Caller& caller, Ticket ticket) {
 uint64_t Sequencer::claim_place(const Caller& caller, Ticket ticket) {
   const auto place = places_.extract({caller.connection, ticket.job, ticket.call});
   if (!place) return 0;
-  unawaited_.erase({writes_.at(place.mapped()).key, place.mapped()});
+  Write& write = writes_.at(place.mapped());
+  write.taken_by = nullptr;
+  write.entry.set_unawaited(false);
   return place.mapped();
-}
-
-// All at once, or each would start only when the one before it had ended.
-void Sequencer::await_places(const std::string& key, uint64_t number) {
-  const auto first = unawaited_.lower_bound({key, 0});
-  const auto last = unawaited_.lower_bound({key, number});
-  for (auto place = first; place != last; ++place) place->second->note_place_awaited();
-  unawaited_.erase(first, last);
 }
 
 void Sequencer::release_held() {
@@ -145,7 +140,7 @@ void Sequencer::place_old_writes(Instant now) {
       return;
     }
     waiting.origin.number = ++last_number_;
-    add_write(*waiting.caller, last_number_, waiting.call.key, waiting.date);
+    add_write(*waiting.caller, last_number_, waiting.call, waiting.date);
     note_use(now, waiting);
   };
   for (Waiting& waiting : added_) place_if_old(waiting);
@@ -169,7 +164,7 @@ bool Sequencer::admit_write(Waiting& waiting) {
   const Instant now = waiting.since;
   const Duration held_for = now - waiting.held_since;
   const auto is_used_since = [&](Instant time) {
-    return uses_.by_another_since(time, waiting.origin.connection, waiting.call.key);
+    return uses_.by_another_since(time, waiting.origin.connection, waiting.call);
   };
   const Instant safe_from = waiting.has_taken_place ? waiting.date.latest - kLateAfter : kNever;
   const Presence::Verdict verdict = presence.judge_write(now, held_for, safe_from, is_used_since);
@@ -189,10 +184,10 @@ bool Sequencer::admit_write(Waiting& waiting) {
     const uint64_t number = waiting.origin.number;
     const CallDate date = waiting.is_read_late ? waiting.date : CallDate{now, now};
     if (!has_its_place(waiting)) {
-      add_write(*waiting.caller, number, waiting.call.key, date);
+      add_write(*waiting.caller, number, waiting.call, date);
       if (verdict != kBegin) note_use(now, waiting);
     }
-    if (may_have_left) queues_.at(waiting.call.key).note_blocking(number);
+    if (may_have_left) writes_.at(number).entry.note_blocking();
     if (!waiting.call.write.should_give_up) stop_retries_if_departed(waiting);
   }
   if (verdict == kBegin) return true;
@@ -206,12 +201,11 @@ bool Sequencer::admit_write(Waiting& waiting) {
   return false;
 }
 
-void Sequencer::add_write(const Caller& caller, uint64_t number, const std::string& key,
-                          CallDate date) {
-  const auto has_departed = std::make_shared<std::atomic<bool>>(caller.presence.has_departed());
-  const WriteQueue::Member member{number, caller.connection, date};
-  queues_[key].add(member);
-  writes_.emplace_hint(writes_.end(), number, Write{member, key, has_departed, {}});
+Sequencer::Write& Sequencer::add_write(const Caller& caller, uint64_t number, const Call& call,
+                                       CallDate date) {
+  Write write{.entry = queues_.add({number, caller.connection, date}, call),
+              .has_departed = std::make_shared<std::atomic<bool>>(caller.presence.has_departed())};
+  return writes_.emplace_hint(writes_.end(), number, std::move(write))->second;
 }
 
 void Sequencer::stop_retries_if_departed(Waiting& waiting) {
@@ -234,15 +228,18 @@ bool Sequencer::start_or_wait(Waiting waiting, Timeout timeout) {
     refuse_(waiting.origin, refusal(kClosed));
     return false;
   }
-  Write* write = write_to_wait_for(waiting);
+  const std::optional<WriteQueues::Conflict> conflict = find_conflict(waiting);
   std::optional<Call> shortened;
-  if (write != nullptr && waiting.shortened_at != write->key) {
-    shortened = shorten(waiting.call, write->key);
+  if (conflict && waiting.shortened_at != conflict->keys) {
+    shortened = shorten(waiting.call, conflict->keys);
   }
-  if (write != nullptr && !shortened) {
+  if (conflict && !shortened) {
     next_timeout_ = std::min(next_timeout_, waiting.since + timeout_);
-    await_places(write->key, waiting.origin.number);
-    write->followers.push_back(std::move(waiting));
+    // All at once, or each would start only when the one before it had ended.
+    for (const uint64_t number : WriteQueues::take_unawaited(*conflict, waiting.origin.number)) {
+      writes_.at(number).taken_by->note_place_awaited();
+    }
+    writes_.at(conflict->write).followers.push_back(std::move(waiting));
     return false;
   }
   if (timeout && *timeout <= 0ms) {
@@ -251,7 +248,7 @@ bool Sequencer::start_or_wait(Waiting waiting, Timeout timeout) {
   }
   const Origin origin = waiting.origin;
   if (shortened) {
-    waiting.shortened_at = write->key;
+    waiting.shortened_at = conflict->keys;
     shortened_.emplace(origin.number, std::move(waiting));
     start_(origin, std::move(*shortened), timeout);
   } else {
@@ -267,34 +264,24 @@ Timeout Sequencer::time_left(const Waiting& waiting) const {
 void Sequencer::note_running(uint64_t number) {
   if (const auto write = writes_.find(number); write != writes_.end()) {
     write->second.started_at = clock_.now();
-    queues_.at(write->second.key).note_blocking(number);
+    write->second.entry.note_blocking();
   }
 }
 
-Sequencer::Write* Sequencer::write_to_wait_for(const Waiting& waiting) {
-  if (queues_.empty()) return nullptr;
-  const std::optional<KeyRange> range = waiting.call.range();
-  if (!range) return nullptr;
-  const auto own = writes_.find(waiting.origin.number);
-  const WriteQueue::Member call =
-      own != writes_.end()
-          ? own->second.member
-          : WriteQueue::Member{
-                waiting.origin.number, waiting.origin.connection, {waiting.since, waiting.since}};
-  auto low = queues_.lower_bound(range->low);
-  auto high = range->high.empty() ? queues_.end() : queues_.lower_bound(range->high);
-  const Instant now = clock_.now();
-  while (low != high) {
-    const WriteQueue& queue = (waiting.call.scan.reverse ? --high : low++)->second;
-    if (const auto number = queue.write_to_wait_for(call, now)) return &writes_.at(*number);
+std::optional<WriteQueues::Conflict> Sequencer::find_conflict(const Waiting& waiting) {
+  if (writes_.empty()) return std::nullopt;
+  const Origin& origin = waiting.origin;
+  WriteQueue::Member member{origin.number, origin.connection, {waiting.since, waiting.since}};
+  if (const auto own = writes_.find(origin.number); own != writes_.end()) {
+    member = own->second.entry.member();
   }
-  return nullptr;
+  return queues_.find(member, waiting.call, clock_.now());
 }
 
 bool Sequencer::note_result(const Origin& origin, const Result& result) {
   const auto write = writes_.find(origin.number);
   if (write != writes_.end() && (result.ok() || result.outcome == Outcome::kNo)) {
-    queues_.at(write->second.key).note_answer(write->second.started_at, clock_.now());
+    write->second.entry.note_answer(write->second.started_at, clock_.now());
   }
   note_end(origin);
   auto scan = shortened_.extract(origin.number);
@@ -314,9 +301,7 @@ void Sequencer::note_end(const Origin& origin) {
   if (found == writes_.end()) return;
   Write ended = std::move(found->second);
   writes_.erase(found);
-  const auto queue = queues_.find(ended.key);
-  queue->second.erase(ended.member);
-  if (queue->second.is_empty()) queues_.erase(queue);
+  queues_.erase(ended.entry);
   std::vector<uint64_t> started;
   for (Waiting& waiting : ended.followers) {
     const Timeout left = time_left(waiting);
@@ -330,10 +315,10 @@ void Sequencer::note_end(const Origin& origin) {
 
 void Sequencer::note_departure(Caller& caller, Departure departure) {
   if (!caller.presence.note_departure(clock_.now(), departure)) return;
-  for (const auto& [number, write] : writes_) {
-    if (write.member.connection != caller.connection) continue;
+  for (auto& [number, write] : writes_) {
+    if (write.entry.member().connection != caller.connection) continue;
     *write.has_departed = true;
-    queues_.at(write.key).note_blocking(number);
+    write.entry.note_blocking();
   }
 }
 

@@ -35,7 +35,7 @@
 #include "gateway/key_uses.h"
 #include "gateway/presence.h"
 #include "gateway/reservation.h"
-#include "gateway/write_queue.h"
+#include "gateway/write_queues.h"
 
 namespace roamtree::gateway {
 
@@ -76,7 +76,7 @@ class Sequencer {
   void add(Caller& caller, Ticket ticket, Call call);
   // Gives a write its place before it is made. It must then be added, or give its place up, and
   // the caller must stay where it is until then.
-  void take_place(Caller& caller, Ticket ticket, const std::string& key);
+  void take_place(Caller& caller, Ticket ticket, const Call& call);
   void give_up_place(const Caller& caller, Ticket ticket);
   bool has_added() const { return !added_.empty(); }
   // When a write that is held is next due. Call `release_held` then, before a poll.
@@ -108,17 +108,18 @@ class Sequencer {
     CallDate date;
     bool is_read_late = false;
     bool has_taken_place = false;
-    // The key at which a scan was last cut short.
-    std::optional<std::string> shortened_at;
+    // The keys at which a scan was last cut short.
+    std::optional<KeyRange> shortened_at;
   };
   // A write that has its place.
   struct Write {
-    WriteQueue::Member member;
-    std::string key;
+    WriteQueues::Entry entry;
     // The library's thread reads this.
     std::shared_ptr<std::atomic<bool>> has_departed;
     std::vector<Waiting> followers;
     Instant started_at = kNever;
+    // Set from `take_place` until the write is added.
+    const Caller* taken_by = nullptr;
   };
 
   // It precedes every judgement, so no call that came a tenth of a second later has gone first.
@@ -131,18 +132,15 @@ class Sequencer {
   bool has_its_place(const Waiting& waiting) const {
     return writes_.contains(waiting.origin.number);
   }
-  void add_write(const Caller& caller, uint64_t number, const std::string& key, CallDate date);
+  Write& add_write(const Caller& caller, uint64_t number, const Call& call, CallDate date);
   // Returns its number, or zero if the call has taken no place.
   uint64_t claim_place(const Caller& caller, Ticket ticket);
-  // Has the writes to the key that have taken places before this number start soon.
-  void await_places(const std::string& key, uint64_t number);
   void stop_retries_if_departed(Waiting& waiting);
   // Returns whether it has started.
   bool start_or_wait(Waiting waiting, Timeout timeout);
   Timeout time_left(const Waiting& waiting) const;
   void note_running(uint64_t number);
-  // Returns null if the call need not wait. For a scan, it is the write that it would reach first.
-  Write* write_to_wait_for(const Waiting& waiting);
+  std::optional<WriteQueues::Conflict> find_conflict(const Waiting& waiting);
 
   const Duration timeout_;
   const Clock& clock_;
@@ -157,11 +155,9 @@ class Sequencer {
   uint64_t last_number_ = 0;
   // By their numbers.
   absl::btree_map<uint64_t, Write> writes_;
-  absl::btree_map<std::string, WriteQueue> queues_;
+  WriteQueues queues_;
   // The numbers of those that have yet to be added, by their connections and tickets.
   absl::btree_map<std::tuple<uint64_t, uint64_t, size_t>, uint64_t> places_;
-  // Those of them that no call has waited for, by their keys and numbers.
-  absl::btree_map<std::pair<std::string, uint64_t>, const Caller*> unawaited_;
   // The scans that are running shortened, by their numbers.
   absl::btree_map<uint64_t, Waiting> shortened_;
   KeyUses uses_;

@@ -210,7 +210,7 @@ TEST_F(SequencerTest, SuchAWriteKeepsItsOrderBehindOneThatIsKnownToBeRecent) {
   caller(1), caller(3);
   time += 1s;
   since_input = 50ms;
-  sequencer.take_place(caller(3), {}, "seat");
+  sequencer.take_place(caller(3), {}, {kErase, "seat"});
   read_pipeline(1, 15ms);
   send(1, {kPut, "seat", "given up"});
   send(2, {kPut, "seat", "sale"});
@@ -269,7 +269,7 @@ TEST_F(SequencerTest, AWriteNeedsEvidenceBeforeItWaitsForOneThatHasOnlyItsPlace)
   caller(1).presence.note_reply(time);
   time += kOneHold;
   send(2, {kPut, "seat", "sale"});
-  sequencer.take_place(caller(2), {1, 0}, "aisle");
+  sequencer.take_place(caller(2), {1, 0}, {kErase, "aisle"});
   replies_arrive = false;
   for (const char* key : {"seat", "aisle"}) send(1, {kPut, key, key});
   pass(50ms);
@@ -283,7 +283,7 @@ TEST_F(SequencerTest, AReplyDoesNotMakeAWriteThatTakesItsPlaceLookNew) {
   caller(1).presence.note_input(time, 100, false);
   time += 300ms;
   caller(1).presence.note_reply(time);
-  for (const size_t call : {0, 1, 2}) sequencer.take_place(caller(1), {0, call}, "seat");
+  for (const size_t call : {0, 1, 2}) sequencer.take_place(caller(1), {0, call}, {kErase, "seat"});
   time += 10ms;
   send(2, {kGet, "seat", "read"});
   EXPECT_THAT(names(), IsEmpty());
@@ -300,7 +300,7 @@ TEST_F(SequencerTest, ButOnABusyKeyPipelinedDelsThatTakeTheirPlacesTogetherRunTo
   time += 300ms;
   for (const uint64_t connection : {1, 2}) {
     caller(connection).presence.note_reply(time);
-    sequencer.take_place(caller(connection), {}, "seat");
+    sequencer.take_place(caller(connection), {}, {kErase, "seat"});
   }
   send(2, {kErase, "seat", "second"});
   send(1, {kErase, "seat", "first"});
@@ -313,7 +313,7 @@ TEST_F(SequencerTest, ACallThatWaitsForPlacesHasThemAllStart) {
   size_t awaited = 0;
   for (const uint64_t connection : {1, 2}) {
     caller(connection).note_place_awaited = [&] { awaited++; };
-    sequencer.take_place(caller(connection), {}, "seat");
+    sequencer.take_place(caller(connection), {}, {kErase, "seat"});
   }
   time += 100ms;
   send(3, {kGet, "seat", "read"});
@@ -332,7 +332,7 @@ TEST_F(SequencerTest, CallsThatAreReadLateInOneTurnAreJudgedInTheOrderInWhichThe
 }
 
 TEST_F(SequencerTest, ACallThatWaitsForALongDelIsRefusedAtItsTimeout) {
-  sequencer.take_place(caller(1), {}, "seat");
+  sequencer.take_place(caller(1), {}, {kErase, "seat"});
   time += 100ms;
   send(2, {kGet, "seat", "read"});
   pass(1s);
@@ -350,7 +350,7 @@ TEST_F(SequencerTest, ACallThatWaitsForALongDelIsRefusedAtItsTimeout) {
 }
 
 TEST_F(SequencerTest, WritesThatTookTheirPlacesTogetherStartTogether) {
-  for (const size_t call : {0, 1, 2}) sequencer.take_place(caller(1), {0, call}, "seat");
+  for (const size_t call : {0, 1, 2}) sequencer.take_place(caller(1), {0, call}, {kErase, "seat"});
   for (const size_t call : {0, 1, 2})
     sequencer.add(caller(1), {0, call}, {kErase, "seat", std::to_string(call)});
   sequencer.start_added();
@@ -360,7 +360,7 @@ TEST_F(SequencerTest, WritesThatTookTheirPlacesTogetherStartTogether) {
 
 TEST_F(SequencerTest, AWriteThatTookItsPlaceIsNotRefusedForTheCallsThatWaitForIt) {
   caller(1).presence.note_input(time, 100, false);
-  sequencer.take_place(caller(1), {}, "seat");
+  sequencer.take_place(caller(1), {}, {kErase, "seat"});
   time += 2s;
   send(2, {kGet, "seat", "read"});
   send(1, {kErase, "seat", "last wave"});
@@ -369,8 +369,8 @@ TEST_F(SequencerTest, AWriteThatTookItsPlaceIsNotRefusedForTheCallsThatWaitForIt
 }
 
 TEST_F(SequencerTest, CallsWaitForAPlaceUntilItsWriteHasEndedOrItIsGivenUp) {
-  sequencer.take_place(caller(1), {0, 0}, "seat");
-  sequencer.take_place(caller(1), {0, 1}, "aisle");
+  sequencer.take_place(caller(1), {0, 0}, {kErase, "seat"});
+  sequencer.take_place(caller(1), {0, 1}, {kErase, "aisle"});
   time += 100ms;
   send(2, {kPut, "seat", "sale"});
   send(3, {kGet, "aisle", "read"});
@@ -433,6 +433,51 @@ TEST_F(SequencerTest, AScanThatBeginsAtAWrittenKeyWaitsForIt) {
            .value = "down",
            .scan = {.to = successor_of("seat"), .limit = 1, .reverse = true}});
   EXPECT_THAT(names(), ElementsAre("write ", "write seat"));
+}
+
+Call claim_of(const std::string& name, const KeyRange& seats, const std::string& counter) {
+  Call call = Call::of(kOther, {.written_keys = {counter}, .range = seats, .writes_range = true});
+  call.value = name;
+  return call;
+}
+
+TEST_F(SequencerTest, CallsWaitForAWriteToARangeOrToSeveralKeys) {
+  send(1, claim_of("claim", {"row", "rox"}, "sold"));
+  send(2, {kGet, "row7", "in its range"});
+  send(3, {kPut, "sold", "at its step"});
+  send(4, claim_of("rival", {"a", "row1"}, "other"));
+  send(5, {kGet, "rox", "beyond"});
+  EXPECT_THAT(names(), ElementsAre("beyond", "claim"));
+  end("claim");
+  EXPECT_THAT(names(), ElementsAre("at its step", "beyond", "in its range", "rival"));
+}
+
+TEST_F(SequencerTest, SuchAWriteWaitsForThoseToAnyOfItsKeys) {
+  send(1, {kPut, "row7", "seat"});
+  send(2, {kPut, "sold", "counter"});
+  send(3, claim_of("claim", {"row", "rox"}, "sold"));
+  end("counter");
+  EXPECT_THAT(names(), ElementsAre("seat"));
+  end("seat");
+  EXPECT_THAT(names(), ElementsAre("claim"));
+}
+
+TEST_F(SequencerTest, AScanStopsShortOfTheNearestRangeThatIsBeingWritten) {
+  send(1, claim_of("claim", {"m", "p"}, "~"));
+  for (const char* key : {"n", "x"})
+    sequencer.take_place(caller(2), {0, size_t(*key)}, {kErase, key});
+  time += 100ms;
+  send(3, {.kind = kScan, .value = "up", .scan = {.limit = 1}});
+  send(4, {.kind = kScan, .value = "down", .scan = {.to = "w", .limit = 1, .reverse = true}});
+  EXPECT_EQ(running.at("up").call.scan.to, "m");
+  EXPECT_EQ(running.at("down").call.scan.from, "p");
+}
+
+TEST_F(SequencerTest, AClientThatHasHungUpClaimsNothingOnceAnotherHasUsedAKey) {
+  sequencer.note_departure(caller(1), Departure::kHungUp);
+  read_elsewhere("row7");
+  send(1, claim_of("claim", {"row", "rox"}, "sold"));
+  EXPECT_EQ(refused, 1);
 }
 
 TEST_F(SequencerTest, WritesThatCameFarApartStartInTurn) {

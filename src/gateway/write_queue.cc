@@ -12,9 +12,9 @@ constexpr Duration kLongestWindow = 500ms;
 
 }  // namespace
 
-void WriteQueue::add(const Member& write) {
+bool WriteQueue::add(const Member& write) {
   by_earliest_.emplace(std::pair(write.date.earliest, write.number), write.connection);
-  by_latest_.emplace(std::pair(write.date.latest, write.number), write.connection);
+  return by_latest_.emplace(std::pair(write.date.latest, write.number), write.connection).second;
 }
 
 void WriteQueue::erase(const Member& write) {

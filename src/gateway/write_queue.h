@@ -35,7 +35,8 @@ class WriteQueue {
     CallDate date;
   };
 
-  void add(const Member& write);
+  // Returns false if it is there already.
+  bool add(const Member& write);
   void erase(const Member& write);
   bool is_empty() const { return by_latest_.empty(); }
   // It runs, or its client may have left.

@@ -1,0 +1,85 @@
+// RT.ATOMIC and RT.CLAIM. A definite no is an ordinary reply, since clients throw at an error.
+
+#include "gateway/handlers.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+
+#include "gateway/step_words.h"
+
+namespace roamtree::gateway {
+namespace {
+
+// Widens `range` to hold the span's keys.
+Span take_span(Arguments& arguments, std::optional<KeyRange>& range) {
+  Span span{.prefix = arguments.take()};
+  const std::string first = arguments.take();
+  const std::string last = arguments.take();
+  if (first.size() != last.size() || first > last ||
+      !std::ranges::all_of(first + last, absl::ascii_isdigit) ||
+      !absl::SimpleAtoi(first, &span.first) || !absl::SimpleAtoi(last, &span.last)) {
+    throw Rejection("ERR A SPAN is a prefix and two numbers of one width, such as row-a/ 01 20.");
+  }
+  span.width = first.size();
+  const KeyRange own{span.prefix + first, successor_of(span.prefix + last)};
+  range = range ? KeyRange{std::min(range->low, own.low), std::max(range->high, own.high)} : own;
+  return span;
+}
+
+std::string render_claim(const Result& result, uint32_t count, std::span<const uint32_t> steps,
+                         Protocol protocol) {
+  if (result.failed_step != 0) return render_failed_step(result, protocol);
+  if (!result.ok()) return reply::array(1) + reply::bulk("sold-out");
+  const size_t keys = std::min<size_t>(count, result.rows.size());
+  std::string text = reply::array(3) + reply::bulk("done") + reply::array(keys);
+  for (size_t row = 0; row < keys; row++) reply::append_bulk(text, result.rows[row].key);
+  return text + render_step_values(result, steps, protocol);
+}
+
+}  // namespace
+
+Job atomic(Arguments& arguments, Context& context) {
+  std::vector<AtomicStep> steps = take_steps(arguments);
+  auto render = [numbers = steps_with_values(steps), protocol = context.protocol](Results results) {
+    const Result& result = results.front();
+    if (!result.ok()) return render_failed_step(result, protocol);
+    return reply::array(2) + reply::bulk("done") + render_step_values(result, numbers, protocol);
+  };
+  return {.calls = {Call::atomic(std::move(steps))}, .render = std::move(render), .is_own = true};
+}
+
+Job claim(Arguments& arguments, Context& context) {
+  const uint32_t count = arguments.take_count("count", kMaxClaimKeys);
+  std::string value = arguments.take();
+  Operation operation{.writes_range = true};
+  std::vector<Span> spans;
+  ClaimOptions chosen;
+  while (arguments.left() > 0) {
+    if (arguments.take_if("span")) {
+      spans.push_back(take_span(arguments, operation.range));
+    } else if (arguments.take_if("nosingle")) {
+      chosen.leave_no_single = true;
+    } else if (arguments.take_if("with")) {
+      chosen.with = take_steps(arguments);
+    } else if (chosen.ttl = take_ttl_option(arguments); !chosen.ttl) {
+      throw syntax_error();
+    }
+  }
+  if (spans.empty()) throw Rejection("ERR RT.CLAIM needs a SPAN.");
+  operation.add_keys_of(chosen.with);
+  operation.rows = count + chosen.with.size();
+  auto render = [count, numbers = steps_with_values(chosen.with),
+                 protocol = context.protocol](Results results) {
+    return render_claim(results.front(), count, numbers, protocol);
+  };
+  operation.make = [spans = std::move(spans), count, value = std::move(value),
+                    chosen = std::move(chosen)](Client& client, const WriteOptions& write,
+                                                Client::Callback done) {
+    client.claim(spans, count, value, options_like(write, chosen), std::move(done));
+  };
+  return job_of(std::move(operation), std::move(render));
+}
+
+}  // namespace roamtree::gateway

@@ -1,0 +1,122 @@
+#include "gateway/write_queues.h"
+
+namespace roamtree::gateway {
+namespace {
+
+// Whether a scan comes to `a` before `b`.
+bool is_reached_sooner(const KeyRange& a, const KeyRange& b, bool reverse) {
+  return reverse ? lower_high(a.high, b.high) != a.high : a.low < b.low;
+}
+
+}  // namespace
+
+template <typename Action>
+void WriteQueues::Entry::for_each_queue(Action action) {
+  for (const auto& key : keys_) action(key->second);
+  if (range_) action((*range_)->second);
+}
+
+void WriteQueues::Entry::note_blocking() {
+  for_each_queue([&](Queue& queue) { queue.writes.note_blocking(member_.number); });
+}
+
+void WriteQueues::Entry::note_answer(Instant started_at, Instant now) {
+  for_each_queue([&](Queue& queue) { queue.writes.note_answer(started_at, now); });
+}
+
+void WriteQueues::Entry::set_unawaited(bool is_unawaited) {
+  for_each_queue([&](Queue& queue) {
+    if (is_unawaited) {
+      queue.unawaited.insert(member_.number);
+    } else {
+      queue.unawaited.erase(member_.number);
+    }
+  });
+}
+
+WriteQueues::Entry WriteQueues::add(const WriteQueue::Member& write, const Call& call) {
+  Entry entry;
+  entry.member_ = write;
+  for (const std::string& key : call.written_keys()) {
+    const auto queue = keys_.try_emplace(key).first;
+    if (queue->second.writes.add(write)) entry.keys_.push_back(queue);
+  }
+  if (const auto range = call.writes_range() ? call.range() : std::nullopt) {
+    entry.range_ = ranges_.try_emplace({range->low, range->high}).first;
+    (*entry.range_)->second.writes.add(write);
+  }
+  return entry;
+}
+
+void WriteQueues::erase(const Entry& entry) {
+  const auto erase_from = [&](auto& queues, auto queue) {
+    queue->second.writes.erase(entry.member_);
+    if (queue->second.writes.is_empty()) queues.erase(queue);
+  };
+  for (const auto& key : entry.keys_) erase_from(keys_, key);
+  if (entry.range_) erase_from(ranges_, *entry.range_);
+}
+
+std::optional<WriteQueues::Conflict> WriteQueues::find(const WriteQueue::Member& member,
+                                                       const Call& call, Instant now) {
+  if (keys_.empty() && ranges_.empty()) return std::nullopt;
+  for (const auto keys : {call.written_keys(), call.read_keys()}) {
+    for (const std::string& key : keys) {
+      if (auto conflict = find_at(key, member, now)) return conflict;
+    }
+  }
+  const std::optional<KeyRange> range = call.range();
+  return range ? find_in(*range, call.scan.reverse, member, now) : std::nullopt;
+}
+
+std::optional<WriteQueues::Conflict> WriteQueues::find_at(const std::string& key,
+                                                          const WriteQueue::Member& member,
+                                                          Instant now) {
+  if (const auto queue = keys_.find(key); queue != keys_.end()) {
+    if (const auto write = queue->second.writes.write_to_wait_for(member, now)) {
+      return Conflict{*write, {key, successor_of(key)}, &queue->second};
+    }
+  }
+  for (auto& [bounds, queue] : ranges_) {
+    if (bounds.first > key) break;
+    if (!is_below(key, bounds.second)) continue;
+    if (const auto write = queue.writes.write_to_wait_for(member, now)) {
+      return Conflict{*write, {bounds.first, bounds.second}, &queue};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<WriteQueues::Conflict> WriteQueues::find_in(const KeyRange& range, bool reverse,
+                                                          const WriteQueue::Member& member,
+                                                          Instant now) {
+  std::optional<Conflict> nearest;
+  auto low = keys_.lower_bound(range.low);
+  auto high = range.high.empty() ? keys_.end() : keys_.lower_bound(range.high);
+  while (low != high && !nearest) {
+    auto& [key, queue] = *(reverse ? --high : low++);
+    if (const auto write = queue.writes.write_to_wait_for(member, now)) {
+      nearest = {*write, {key, successor_of(key)}, &queue};
+    }
+  }
+  for (auto& [bounds, queue] : ranges_) {
+    if (!is_below(bounds.first, range.high)) break;
+    if (!is_below(range.low, bounds.second)) continue;
+    const auto write = queue.writes.write_to_wait_for(member, now);
+    if (!write) continue;
+    KeyRange keys{bounds.first, bounds.second};
+    if (!nearest || is_reached_sooner(keys, nearest->keys, reverse)) {
+      nearest = {*write, std::move(keys), &queue};
+    }
+  }
+  return nearest;
+}
+
+std::vector<uint64_t> WriteQueues::take_unawaited(const Conflict& conflict, uint64_t number) {
+  absl::btree_set<uint64_t>& unawaited = conflict.queue->unawaited;
+  std::vector<uint64_t> numbers(unawaited.begin(), unawaited.lower_bound(number));
+  unawaited.erase(unawaited.begin(), unawaited.lower_bound(number));
+  return numbers;
+}
+
+}  // namespace roamtree::gateway
