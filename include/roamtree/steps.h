@@ -9,6 +9,8 @@
 #include <string>
 #include <utility>
 
+#include "roamtree/rows.h"
+
 namespace roamtree {
 
 // The limits on one call: on its steps, on their keys and values together, and on the keys and
@@ -41,6 +43,9 @@ struct AtomicStep {
     kExpectPresent = 6,
     kExpectAbsent = 7,
     kGet = 8,
+    // These two need feature level 9.
+    kPutKeepingTtl = 9,
+    kExpectExpiry = 10,
   };
 
   // Fails if the key is present.
@@ -71,6 +76,16 @@ struct AtomicStep {
     return {Kind::kExpectAbsent, std::move(key), {}, {}, 0, {}};
   }
   static AtomicStep get(std::string key) { return {Kind::kGet, std::move(key), {}, {}, 0, {}}; }
+  // Like put, but a key that is present keeps its expiry time.
+  static AtomicStep put_keeping_ttl(std::string key, std::string value) {
+    return {Kind::kPutKeepingTtl, std::move(key), std::move(value), {}, 0, {}};
+  }
+  // Fails unless the key is present and expires exactly then, or is permanent if no time is given.
+  // The step keeps the time in `delta`, as milliseconds since 1970.
+  static AtomicStep expect_expiry(std::string key, std::optional<WallTime> expires_at) {
+    const int64_t time_ms = expires_at.value_or(WallTime{}).time_since_epoch().count();
+    return {Kind::kExpectExpiry, std::move(key), {}, {}, time_ms, {}};
+  }
 
   Kind kind = Kind::kGet;
   std::string key;

@@ -131,6 +131,9 @@ inline constexpr FeatureLevel kWitnesses{5};
 // Clients send calls in sections (net/section.h).
 inline constexpr FeatureLevel kFlatCalls{9};
 
+// A step may keep its key's expiry time, or expect one (roamtree/steps.h).
+inline constexpr FeatureLevel kExpirySteps{9};
+
 // The directory names relays and a gap for links (balance/topology.h).
 inline constexpr FeatureLevel kTopology{5};
 

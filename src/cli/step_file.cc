@@ -97,6 +97,8 @@ AtomicStep read_step(WordReader& line) {
     case Kind::kExpectPresent:
     case Kind::kExpectAbsent:
     case Kind::kGet:
+    case Kind::kPutKeepingTtl:
+    case Kind::kExpectExpiry:
       break;
   }
   return step;

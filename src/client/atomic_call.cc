@@ -12,7 +12,7 @@ using Failure = pb::StepResults::Failure;
 // The rest of a sentence whose subject is the step, or "".
 std::string step_error(const AtomicStep& step) {
   const auto view = walk::StepView::of(step);
-  if (step.kind > AtomicStep::Kind::kGet) return "is of no known kind";
+  if (step.kind > walk::kLastStepKind) return "is of no known kind";
   if (!is_key(step.key)) {
     return fmt::format("has a key of {} bytes; use a key of 1 to {} bytes", step.key.size(),
                        kMaxKeyBytes);
@@ -47,7 +47,10 @@ class AtomicCall final : public Call {
   // A call that has a `subject`, such as "The add", stands for one operation and not for its steps.
   AtomicCall(std::vector<AtomicStep> steps, AtomicOptions options, Client::Callback done,
              std::string_view subject = "")
-      : steps_(std::move(steps)), options_(std::move(options)), done_(std::move(done)), subject_(subject) {}
+      : steps_(std::move(steps)),
+        options_(std::move(options)),
+        done_(std::move(done)),
+        subject_(subject) {}
 
   std::string input_error() const override {
     if (subject_.empty()) return steps_error(steps_);

@@ -124,6 +124,18 @@ TEST_F(StepsTest, AnAddKeepsToItsBoundsAndToNumbers) {
   }
 }
 
+TEST_F(StepsTest, APutMayKeepItsKeysExpiryAndAStepMayExpectOne) {
+  const WallTime end = from_unix_ms(kStartMs + 10);
+  run({S::put("a", "1", 10ms), S::put_keeping_ttl("b", "1")});
+  run({S::expect_expiry("a", end), S::expect_expiry("b", {}), S::put_keeping_ttl("a", "2")});
+  EXPECT_EQ(here.get("a"), "2");
+  EXPECT_EQ(expiry_of(here, "a"), kStartMs + 10);
+  EXPECT_EQ(failure_of({S::expect_expiry("a", end + 1ms)}).expiry_ms(), kStartMs + 10);
+  for (const char* key : {"a", "absent"}) {
+    EXPECT_EQ(failure_of({S::get("b"), S::expect_expiry(key, {})}).step(), 1);
+  }
+}
+
 TEST_F(StepsTest, AnExpiredRowThatAFailedWriteSawAsAbsentIsGone) {
   run({S::put("a", "hold", 5ms)});
   here.clock_ms += 5;

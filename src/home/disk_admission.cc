@@ -43,6 +43,7 @@ DiskAdmission admit_conditions(std::string_view packed, Leadership& leadership) 
     if (leaf == nullptr) return DiskAdmission::kWaitForLeaf;
     const Row row = leaf->find(step->key);
     if (row && (step->kind == walk::StepKind::kExpectAbsent ||
+                step->kind == walk::StepKind::kExpectExpiry ||
                 (step->kind == walk::StepKind::kExpect && row->value != step->value))) {
       return DiskAdmission::kRefuse;
     }

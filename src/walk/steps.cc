@@ -13,11 +13,12 @@ namespace {
 constexpr size_t kMaxFramingBytes = 1 + 3 * tree::kMaxVarintBytes + 3 * sizeof(int64_t);
 
 bool take_step(std::string_view& from, StepView& step) {
-  if (!tree::take_fixed(from, step.kind) || step.kind > StepKind::kGet) return false;
+  if (!tree::take_fixed(from, step.kind) || step.kind > kLastStepKind) return false;
   if (!tree::take_sized(from, kMaxKeyBytes, step.key) || step.key.empty()) return false;
   if (step.has_value() && !tree::take_sized(from, kMaxValueBytes, step.value)) return false;
   if (step.has_ttl() && !tree::take_varint(from, step.ttl_ms)) return false;
   if (step.ttl_ms > static_cast<uint64_t>(kMaxTtl.count())) return false;
+  if (step.kind == StepKind::kExpectExpiry) return tree::take_fixed(from, step.delta);
   return step.kind != StepKind::kAdd ||
          (tree::take_fixed(from, step.delta) && tree::take_fixed(from, step.bounds.min) &&
           tree::take_fixed(from, step.bounds.max));
@@ -33,6 +34,7 @@ StepView StepView::of(const AtomicStep& step) {
     view.delta = step.delta;
     view.bounds = step.bounds;
   }
+  if (step.kind == StepKind::kExpectExpiry) view.delta = step.delta;
   return view;
 }
 
@@ -46,6 +48,7 @@ void append_step(const StepView& step, std::string& packed) {
     to = tree::put_fixed(to, step.delta);
     to = tree::put_fixed(tree::put_fixed(to, step.bounds.min), step.bounds.max);
   }
+  if (step.kind == StepKind::kExpectExpiry) to = tree::put_fixed(to, step.delta);
   packed.resize(to - packed.data());
 }
 
@@ -68,7 +71,7 @@ bool are_well_formed_steps(std::string_view packed, FeatureLevel level) {
   while (const std::optional<StepView> step = steps.next()) {
     bytes += step->key.size() + step->value.size();
     if (steps.index() >= kMaxSteps + kMaxClaimKeys + kStepsBesideRun ||
-        bytes > most_step_bytes(level))
+        bytes > most_step_bytes(level) || step->level() > level)
       return false;
   }
   return !steps.malformed();
@@ -84,7 +87,7 @@ uint64_t least_ttl_ms(std::string_view packed) {
 
 bool may_store_a_value(std::string_view packed) {
   for (StepReader steps(packed); const std::optional<StepView> step = steps.next();) {
-    if (step->kind <= StepKind::kPut || step->kind == StepKind::kAdd) return true;
+    if (step->puts() || step->kind == StepKind::kAdd) return true;
   }
   return false;
 }

@@ -18,6 +18,7 @@
 namespace roamtree::walk {
 
 using StepKind = AtomicStep::Kind;
+inline constexpr StepKind kLastStepKind = StepKind::kExpectExpiry;
 
 // The most steps that a claim adds to its caller's and to its inserts.
 inline constexpr uint32_t kStepsBesideRun = 5;
@@ -39,11 +40,13 @@ struct StepView {
   int64_t delta = 0;
   Bounds bounds;
 
-  bool writes() const { return kind <= StepKind::kTouch; }
+  FeatureLevel level() const { return kind > StepKind::kGet ? kExpirySteps : kFirstFeatureLevel; }
+  bool puts() const { return kind <= StepKind::kPut || kind == StepKind::kPutKeepingTtl; }
+  bool writes() const { return kind <= StepKind::kTouch || puts(); }
   // Whether it does and answers the same, whatever its key holds.
   bool is_blind() const { return kind == StepKind::kPut || kind == StepKind::kErase; }
-  bool has_value() const { return kind <= StepKind::kPut || kind == StepKind::kExpect; }
-  bool has_ttl() const { return writes() && kind != StepKind::kErase; }
+  bool has_value() const { return puts() || kind == StepKind::kExpect; }
+  bool has_ttl() const { return kind <= StepKind::kTouch && kind != StepKind::kErase; }
   bool operator==(const StepView&) const = default;
 };
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "walk/continuation.h"
+#include "walk/operation.h"
 
 namespace roamtree::walk {
 namespace {
@@ -27,6 +28,17 @@ TEST(PackedSteps, HaveTheDocumentedBytes) {
   }
   EXPECT_EQ(packed, kPacked);
   EXPECT_FALSE(reader.next() || reader.malformed());
+}
+
+TEST(PackedSteps, OnExpiryTimesNeedTheirFeatureLevel) {
+  for (const AtomicStep& step :
+       {AtomicStep::put_keeping_ttl("k", "v"), AtomicStep::expect_expiry("k", WallTime(7ms))}) {
+    pb::Continuation write;
+    write.mutable_write()->set_kind(pb::Write::ATOMIC);
+    append_step(StepView::of(step), *write.mutable_write()->mutable_value());
+    EXPECT_EQ(StepReader(write.write().value()).next(), StepView::of(step));
+    EXPECT_EQ(level_of(write), kExpirySteps);
+  }
 }
 
 TEST(PackedSteps, AreMalformedIfCutShortOrTooMany) {

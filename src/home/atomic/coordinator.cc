@@ -58,9 +58,8 @@ bool Coordinator::would_run_steps(const pb::Continuation& write) const {
 }
 
 bool Coordinator::begin(pb::Continuation& write, const group::OwnedBranch& owned, Instant now) {
-  if (leadership_.group().level() < walk::traits_of(write).level ||
-      !leadership_.takes_proposals() || kMostOpenBytes.is_reached_by(bytes_) ||
-      bytes_ >= writer_.max_logged_bytes()) {
+  if (leadership_.group().level() < walk::level_of(write) || !leadership_.takes_proposals() ||
+      kMostOpenBytes.is_reached_by(bytes_) || bytes_ >= writer_.max_logged_bytes()) {
     return false;
   }
   const uint64_t request = request_of(write);
