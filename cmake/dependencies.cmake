@@ -20,6 +20,8 @@ pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 # Static, so that src/store/gentle_sync.cc can step in.
 find_library(lmdb_archive liblmdb.a REQUIRED)
+# The C++ build, whose errors run destructors.
+find_library(lua_library lua5.1-c++ REQUIRED)
 pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
 
 if(ROAMTREE_TESTS)

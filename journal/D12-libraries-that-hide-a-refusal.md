@@ -1,6 +1,6 @@
 # D12: two libraries hid the gateway's refusals
 
-**Status: fixed for PHP's sessions, and open for Keyv.** A session's lock is refused when it is taken, where PHP throws. Keyv hides every refusal.
+**Status: fixed.** [Transactions and scripts](gateway-transactions.md) now run, so both refusals are gone. `tests/test_redis_libraries.py` has both libraries. What follows tells of the code before that.
 
 ## How it showed
 

@@ -46,7 +46,7 @@ class Wire:
         if not line:
             raise ConnectionAbortedError
         mark, rest = line[:1], line[1:-2].decode()
-        if mark == b"_" or rest == "-1" and mark == b"$":
+        if mark == b"_" or rest == "-1" and mark in b"$*":
             return None
         if mark == b"$":
             return self.replies.read(int(rest) + 2)[:-2].decode("latin-1")

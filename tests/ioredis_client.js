@@ -15,8 +15,8 @@ async function main(redis) {
   assert.deepStrictEqual(await redis.mget(seat, prefix + 'absent'), ['alice', null]);
   assert.deepStrictEqual(await redis.call('RT.RANGE', seat, '', 1), [[seat, 'alice']]);
   assert.deepStrictEqual(await redis.pipeline().del(seat).exists(seat).exec(), [[null, 1], [null, 0]]);
-  await assert.rejects(redis.multi().set(seat, 'carol').exec(), /no transactions/);
-  assert.strictEqual(await redis.get(seat), null);
+  assert.deepStrictEqual(await redis.multi().set(seat, 1).incr(seat).getdel(seat).exec(),
+    [[null, 'OK'], [null, 2], [null, '2']]);
 
   // Concurrent calls share the one connection.
   const keys = Array.from({length: 250}, (_, number) => prefix + (1000 + number));

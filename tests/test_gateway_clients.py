@@ -66,8 +66,7 @@ def test_redis_py(gateway, key):
     assert client.set(key, "carol", xx=True, get=True) == "alice"
     assert client.mget(key, key + "x") == ["carol", None]
     assert client.pipeline(transaction=False).delete(key).exists(key).execute() == [1, 0]
-    with pytest.raises(redis.ResponseError, match="no transactions"):
-        client.pipeline().set(key, "dave").execute()
+    assert client.pipeline().set(key, "dave").getdel(key).execute() == [True, "dave"]
     assert client.get(key) is None
     assert client.set(key, "erin")
 
@@ -126,7 +125,7 @@ def test_phpredis_never_takes_a_write_after_multi_for_a_seat_that_is_taken(gatew
         $redis->connect('127.0.0.1', (int)$argv[1]);
         $seat = $argv[2];
         foreach ([fn() => $redis->multi(), fn() => $redis->set($seat, 'ann', ['NX']),
-                  fn() => $redis->setnx($seat, 'ann'), fn() => $redis->del($seat),
+                  fn() => $redis->setnx($seat, 'ann'), fn() => $redis->lpush($seat, 'ann'),
                   fn() => $redis->exec(), fn() => $redis->connect('127.0.0.1', (int)$argv[1]),
                   fn() => $redis->setnx($seat, 'bob')] as $call) {
             try {

@@ -158,10 +158,10 @@ def test_a_command_may_name_thousands_of_keys_but_not_return_over_17_mib(cluster
 
 def test_no_command_of_redis_is_called_bad_input(gateway, real_redis):
     ours = gateway.wire()
-    lacking = set(real_redis("COMMAND", "LIST")) - {*ours("COMMAND", "LIST"), "multi", "exec", "discard"}
+    lacking = set(real_redis("COMMAND", "LIST")) - set(ours("COMMAND", "LIST"))
     replies = {name: ours(*name.split("|")) for name in lacking}
     assert [name for name, reply in replies.items() if str(reply).startswith("ERR unknown")] == []
-    assert replies["incr"].code == replies["config|set"].code == "UNSUPPORTED"
+    assert replies["lpush"].code == replies["config|set"].code == "UNSUPPORTED"
 
 
 def test_patterns_match_as_in_redis(gateway, real_redis):
@@ -174,11 +174,9 @@ def test_patterns_match_as_in_redis(gateway, real_redis):
         assert ours == sorted(theirs), pattern
 
 
-def test_nothing_pretends_to_be_atomic(gateway, key):
-    wire = gateway.wire()
-    assert "atomic" in wire("MSET", key, "a")
-    assert codes(wire.pipeline(("MULTI",), ("SET", key, "a"), ("EXEC",), ("GET", key),
-                               ("SET", key, "b"))) == ["OK", "EXECABORT", "EXECABORT", None, "OK"]
+def test_a_transaction_with_a_command_that_is_lacking_runs_nothing(gateway, key):
+    assert codes(gateway.wire().pipeline(("MULTI",), ("SET", key, "a"), ("LPUSH", key + "s", "a"), ("EXEC",), ("GET", key),
+                                         ("SET", key, "b"))) == ["OK", "QUEUED", "UNSUPPORTED", "EXECABORT", None, "OK"]
 
 
 @pytest.mark.sanitized

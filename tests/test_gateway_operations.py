@@ -32,8 +32,9 @@ def test_atomic_runs_every_kind_of_step_or_none(gateway, key):
 ], ids=lambda words: " ".join(map(str, words[2:] if words[0] == "RT.ONCE" else words))[:40])
 def test_bad_input_is_an_error_that_keeps_the_connection(gateway, words):
     wire = gateway.wire()
+    before = wire("RT.COUNT", "k", "l")
     assert wire(*words).code == "ERR"
-    assert wire("RT.COUNT", "k", "l") == 0
+    assert wire("RT.COUNT", "k", "l") == before
 
 
 def test_rivals_claim_different_seats_within_their_limits(gateway, key):

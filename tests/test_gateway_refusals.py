@@ -10,8 +10,8 @@ import pytest
 from harness import PATIENTLY, ROOT, TIMEOUT_S
 from test_gateway_php import SUBCLASS
 
-REFUSED = ["NONSENSE", "GET", "SET K v KEEPTTL", "SET K v EX -1", "MSET K v", "INCR K", "KEYS *", "HGETALL K",
-           "SCAN 123", "WATCH K", "EVAL x 0", "FLUSHALL", "CONFIG SET a b", "HELLO 4", "EXEC", "DISCARD",
+REFUSED = ["NONSENSE", "GET", "SET K v NX XX", "SET K v EX -1", "MSET K v K", "LPUSH K v", "KEYS *", "HGETALL K",
+           "SCAN 123", "RENAME K L", "EVAL return(cjson) 0", "EVAL x 0", "FLUSHALL", "CONFIG SET a b", "HELLO 4", "EXEC", "DISCARD",
            "SET K " + "v" * 20_000, "SELECT 1", "transaction"]
 
 # Each program gets a port, a key and the refusals. For each of those it prints a line: what a new
@@ -28,19 +28,19 @@ CLIENTS = {
     "Predis": ["php", "-r", "require 'Predis/autoload.php';" + PHP % """
         $redis = new Predis\\Client(['port' => $port]);
         outcome(fn() => $refused != 'transaction' ? $redis->executeRaw($words) :
-            $redis->pipeline(['atomic' => true], fn($both) => $both->set($key . 'a', 1)->set($key . 'b', 1)));""", "--"],
+            $redis->pipeline(['atomic' => true], fn($both) => $both->set($key . 'a', 1)->lpush($key . 'b', 1)));""", "--"],
     "phpredis": ["php", "-r", f"require '{SUBCLASS}';" + PHP % """
         $redis = new Roamtree\\Redis();
         $redis->connect('127.0.0.1', (int)$port);
         outcome(fn() => $refused != 'transaction' ? $redis->rawCommand(...$words) :
-            $redis->multi()->set($key . 'a', 1)->set($key . 'b', 1)->exec());""", "--"],
+            $redis->multi()->set($key . 'a', 1)->lpush($key . 'b', 1)->exec());""", "--"],
     "redis-rb": ["ruby", "-e", """
         require 'redis'
         port, key, *refusals = ARGV
         refusals.each do |refused|
           redis = Redis.new(port: port.to_i)
           (refused != 'transaction' ? redis.call(*refused.split) :
-            redis.multi { |both| both.set(key + 'a', 1); both.set(key + 'b', 1) }) rescue nil
+            redis.multi { |both| both.set(key + 'a', 1); both.lpush(key + 'b', 1) }) rescue nil
           puts %w[a b c].map { |last| redis.get(key + last) rescue 'threw' }.join(' ')
         end"""],
     "redis-py": [sys.executable, "-c", """if True:
@@ -54,7 +54,7 @@ CLIENTS = {
         for refused in refusals:
             client = redis.Redis(port=int(port), decode_responses=True)
             outcome(lambda: client.execute_command(*refused.split()) if refused != 'transaction' else
-                    client.pipeline().set(key + 'a', 1).set(key + 'b', 1).execute())
+                    client.pipeline().set(key + 'a', 1).lpush(key + 'b', 1).execute())
             print(*(outcome(lambda: client.get(key + last)) for last in 'abc'))"""],
 }
 NODE = """(async () => {
@@ -62,7 +62,7 @@ NODE = """(async () => {
     for (const refused of refusals) {
         %s
         await (refused != 'transaction' ? call(refused.split(' ')) :
-            redis.multi().set(key + 'a', '1').set(key + 'b', '1').exec()).catch(() => {});
+            redis.multi().set(key + 'a', '1').set(key + 'b', 'v'.repeat(20000)).exec()).catch(() => {});
         console.log(...await Promise.all([...'abc'].map(last => redis.get(key + last).catch(() => 'threw'))));
     }
     process.exit(0);
@@ -136,20 +136,15 @@ def test_php_throws_at_a_refused_read_after_a_refused_select(gateway, key):
     assert output_of(*with_subclass(gateway, key, body)).split() == ['"threw"'] * 2
 
 
-def test_php_throws_at_a_transaction_of_reads_in_a_pipeline(gateway, key):
+def test_php_throws_at_a_refused_transaction_of_reads_in_a_pipeline(gateway, key):
     body = f"""$plain = new Redis();
         $plain->connect('127.0.0.1', {gateway.port});
-        foreach ([$redis, $plain] as $each) show(fn() => $each->pipeline()->multi()->get($key)->exec()->exec());"""
+        foreach ([$redis, $plain] as $each) show(fn() => $each->pipeline()->multi()->get($key)->hGetAll($key)->exec()->exec());"""
     assert output_of(*with_subclass(gateway, key, body)).split() == ['"threw"'] * 2
 
 
-def test_a_locked_php_session_fails_at_its_start(gateway):
-    program = """session_id('buyer');
-        try { echo json_encode(session_start()); } catch (RedisException $error) { echo $error->getMessage(); }"""
-    php = ["php", "-dsession.save_handler=redis", f"-dsession.save_path=tcp://127.0.0.1:{gateway.port}"]
-    assert "locking_enabled" in output_of(*php, "-dredis.session.locking_enabled=1", "-r", program)
-    assert gateway.wire()("GET", "PHPREDIS_SESSION:buyer_LOCK") is None
-    assert output_of(*php, "-r", program) == "true"
+def test_a_key_may_look_like_the_lock_of_a_php_session(gateway, key):
+    assert gateway.wire()("SET", key + "EVENT7_LOCK", "worker-3|4711", "NX") == "OK"
 
 
 def test_a_php_pipeline_gets_its_own_replies_after_a_restart(gateway, key):

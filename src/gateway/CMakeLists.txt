@@ -1,2 +1,2 @@
 roamtree_layer(gateway USES roamtree_client roamtree_monitor absl::strings
-                            OpenSSL::SSL PkgConfig::xxhash)
+                            OpenSSL::SSL PkgConfig::xxhash ${lua_library})

@@ -1,8 +1,14 @@
 #include "gateway/call.h"
 
+#include "base/check.h"
 #include "walk/steps.h"
 
 namespace roamtree::gateway {
+
+void Operation::add_key(const std::string& key, bool may_write) {
+  (may_write ? written_keys : read_keys).push_back(key);
+  keys_in_order.push_back(key);
+}
 
 void Operation::add_keys_of(std::span<const AtomicStep> some_steps) {
   for (const AtomicStep& step : some_steps) {
@@ -51,7 +57,12 @@ std::optional<KeyRange> keys_between(const std::string& from, const std::string&
   return KeyRange{from, to};
 }
 
+Result refusal_to_read() {
+  return {.outcome = Outcome::kRefused, .message = "The keys could not be read in time."};
+}
+
 void make_call(Client& client, Call call, Timeout timeout, Client::Callback done) {
+  RT_CHECK(call.kind != Call::Kind::kTransaction);
   WriteOptions& write = call.write;
   write.timeout = timeout;
   call.scan.timeout = timeout;
@@ -73,6 +84,7 @@ void make_call(Client& client, Call call, Timeout timeout, Client::Callback done
     case Call::Kind::kAtomic:
       return client.atomic(call.operation->steps, options_like<AtomicOptions>(write),
                            std::move(done));
+    case Call::Kind::kTransaction:
     case Call::Kind::kOther:
       return call.operation->make(client, write, std::move(done));
   }

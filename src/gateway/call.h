@@ -9,12 +9,23 @@
 #include <vector>
 
 #include "base/keys.h"
+#include "gateway/view.h"
 #include "roamtree/client.h"
 
 namespace roamtree::gateway {
 
+// A key that WATCH has named.
+struct WatchedKey {
+  std::string key;
+  // What it held then, and the token of a watch that began before. That is empty if WATCH failed.
+  Record record;
+  std::string token;
+  bool has_changed = false;
+};
+
 // The arguments of a call that is not on one key, and is no scan.
 struct Operation {
+  void add_key(const std::string& key, bool may_write);
   void add_keys_of(std::span<const AtomicStep> some_steps);
 
   // The keys that it only reads, and those that it may write. They may repeat.
@@ -28,12 +39,16 @@ struct Operation {
 
   // For kAtomic.
   std::vector<AtomicStep> steps;
+  // For kTransaction: the keys in the order in which they were added, and what to do with them.
+  std::vector<std::string> keys_in_order;
+  Body body;
+  std::vector<std::shared_ptr<WatchedKey>> watched;
   // For kOther. Of the options, it uses the request ID, the timeout and `should_give_up`.
   std::function<void(Client&, const WriteOptions&, Client::Callback)> make;
 };
 
 struct Call {
-  enum class Kind { kGet, kScan, kInsert, kPut, kErase, kPing, kAtomic, kOther };
+  enum class Kind { kGet, kScan, kInsert, kPut, kErase, kPing, kAtomic, kTransaction, kOther };
 
   static Call of(Kind kind, Operation operation);
   static Call atomic(std::vector<AtomicStep> steps);
@@ -43,6 +58,8 @@ struct Call {
   std::string value;
   WriteOptions write;
   ScanOptions scan;
+  // For a put that is made on a View.
+  bool keeps_ttl = false;
   // Set for the kinds after kPing.
   std::shared_ptr<const Operation> operation;
 
@@ -69,7 +86,13 @@ Options options_like(const WriteOptions& write, Options options = {}) {
   return options;
 }
 
-// `done` runs on the library's thread.
+// For an `atomic` that only reads, in place of kUnknown.
+Result refusal_to_read();
+
+// Makes a call, and gives its result to the callback later, on the same thread.
+using MakeCall = std::function<void(Call, Timeout, Client::Callback)>;
+
+// Makes any call but a transaction (transactor.h). `done` runs on the library's thread.
 void make_call(Client& client, Call call, Timeout timeout, Client::Callback done);
 
 }  // namespace roamtree::gateway

@@ -9,6 +9,7 @@
 
 #include "gateway/handlers.h"
 #include "gateway/missing_commands.h"
+#include "gateway/record_job.h"
 
 namespace roamtree::gateway {
 namespace {
@@ -19,7 +20,7 @@ using enum Command::Keys;
 // The commonest come first.
 constexpr auto kCommands = std::to_array<Command>({
     {"get", 2, kRead, kFirst, get, "A key's value"},
-    {"set", -3, kWrite, kFirst, set, "Store a value, with NX, XX or IFEQ, EX or PX, and GET"},
+    {"set", -3, kWrite, kFirst, set, "Store a value, perhaps on a condition or for a time"},
     {"del", -2, kWrite, kAll, del, "Remove keys, each by itself"},
     {"delifeq", 3, kWrite, kFirst, delifeq, "Remove a key only if it holds this value"},
     {"rt.range", -4, kRead, kNone, range, "Keys and values in order: from to limit [REV]"},
@@ -37,6 +38,32 @@ constexpr auto kCommands = std::to_array<Command>({
     {"getset", 3, kWrite, kFirst, getset, "Store a value, and return the one before"},
     {"getdel", 2, kWrite, kFirst, getdel, "Remove a key, and return its value"},
     {"unlink", -2, kWrite, kAll, del, "The same as DEL"},
+    {"incr", 2, kWrite, kFirst, incr, "Add one to a number"},
+    {"incrby", 3, kWrite, kFirst, incrby, "Add to a number"},
+    {"decr", 2, kWrite, kFirst, decr, "Subtract one from a number"},
+    {"decrby", 3, kWrite, kFirst, decrby, "Subtract from a number"},
+    {"incrbyfloat", 3, kWrite, kFirst, incrbyfloat, "Add to a number that may have a fraction"},
+    {"expire", -3, kWrite, kFirst, expire, "Have a key expire after so many seconds"},
+    {"pexpire", -3, kWrite, kFirst, pexpire, "Have a key expire after so many milliseconds"},
+    {"expireat", -3, kWrite, kFirst, expireat, "Have a key expire at a time in seconds"},
+    {"pexpireat", -3, kWrite, kFirst, pexpireat, "Have a key expire at a time in milliseconds"},
+    {"expiretime", 2, kRead, kFirst, expiretime, "When a key expires, in seconds"},
+    {"pexpiretime", 2, kRead, kFirst, pexpiretime, "When a key expires, in milliseconds"},
+    {"persist", 2, kWrite, kFirst, persist, "Make a key permanent"},
+    {"getex", -2, kWrite, kFirst, getex, "Return a key's value, and change when it expires"},
+    {"mset", -3, kWrite, kPairs, mset, "Store several values at one instant"},
+    {"msetnx", -3, kWrite, kPairs, msetnx, "The same, only if all the keys are absent"},
+    {"multi", 1, kConnection, kNone, multi, "Begin to queue a transaction"},
+    {"exec", 1, kConnection, kNone, exec, "Run the queued commands at one instant"},
+    {"discard", 1, kConnection, kNone, discard, "Forget the queued commands"},
+    {"watch", -2, kRead, kAll, watch, "Let EXEC run only if these keys have not changed"},
+    {"unwatch", 1, kConnection, kNone, unwatch, "Forget the watched keys"},
+    {"append", 3, kWrite, kFirst, append_to, "Add to the end of a value"},
+    {"eval", -3, kRead, kNone, eval, "Run a Lua script on the keys that it declares"},
+    {"evalsha", -3, kRead, kNone, evalsha, "Run a script that this gateway has been sent"},
+    {"eval_ro", -3, kRead, kNone, eval_read_only, "EVAL of a script that may only read"},
+    {"evalsha_ro", -3, kRead, kNone, evalsha_read_only, "EVALSHA of a script that may only read"},
+    {"script", -2, kConnection, kNone, script, "LOAD, EXISTS or FLUSH"},
     {"rt.atomic", -3, kWrite, kNone, atomic, "Run steps on any keys at one instant, or none"},
     {"rt.claim", -7, kWrite, kNone, claim, "Insert adjacent keys: count value SPAN prefix 01 20"},
     {"rt.take", -3, kWrite, kNone, take, "Remove and return the first rows: from to [limit]"},
@@ -85,7 +112,7 @@ bool might_mislead_phpredis(std::string_view name, const Context& context) {
   constexpr auto kNames =
       std::to_array<std::string_view>({"MGET", "KEYS", "SCAN", "HSCAN", "SSCAN", "ZSCAN"});
   if (!might_be_phpredis(name, context)) return false;
-  if (context.transaction) return name == "EXEC" && !context.transaction->has_had_error;
+  if (context.multi.is_open()) return name == "EXEC" && !context.multi.has_reported_error();
   return std::ranges::count(kNames, name) > 0 ||
          (find_command(name) == nullptr && is_among(name, kMissingWithSilentErrors));
 }
@@ -106,62 +133,12 @@ bool has_the_form_of_phpredis(const Words& words) {
          absl::SimpleAtoi(words[options - 1], &unsigned_cursor);
 }
 
-// A transaction fails at its EXEC, since that is where every client expects a failure. Some stop
-// reading at an earlier error, and take the rest of the replies for those of later commands. No
-// refusal has the code ERR, which phpredis turns into the same `false` as a seat that is taken.
-//
-// Returns nothing for a command that is no part of a transaction.
-std::optional<Job> plan_transaction(std::string_view name, Context& context) {
-  constexpr auto kRefusal =
-      "EXECABORT roamtree has no transactions, and runs nothing after MULTI: use a pipeline "
-      "without it";
-  std::optional<Transaction>& transaction = context.transaction;
-  if (is_word(name, "exec") || is_word(name, "discard")) {
-    const bool was_open = std::exchange(transaction, std::nullopt).has_value();
-    if (is_word(name, "exec")) throw Rejection(kRefusal);
-    // phpredis's destructor may send one, and any other code would be a fatal error there.
-    if (!was_open) throw Rejection("ERR DISCARD without MULTI");
-    return Job{.reply = reply::ok()};
-  }
-  if (is_word(name, "multi")) {
-    if (transaction) throw Rejection(kRefusal);
-    transaction = {.is_pipelined = context.has_input_behind};
-    return Job{.reply = reply::ok()};
-  }
-  if (!transaction || is_among(name, " quit reset ")) return std::nullopt;
-  // An earlier error spares a client that might be phpredis the loss of its connection at EXEC.
-  // Those that send a transaction all at once read all of its replies.
-  if (transaction->is_pipelined && might_be_phpredis(name, context)) {
-    transaction->has_had_error = true;
-    throw Rejection(kRefusal);
-  }
-  transaction->commands++;
-  return Job{.reply = reply::status("QUEUED")};
-}
-
 // The servers would refuse each key by itself, and so leave a command half done.
 void check_prefixes(const Job& job, const Prefixes* prefixes) {
-  if (prefixes == nullptr || !job.is_write()) return;
+  if (!job.is_write()) return;
   for (const Call& call : job.calls) {
-    if (call.operation || call.is_for_impossible_row()) continue;
-    if (contains_key(prefixes->writable(), call.key)) continue;
-    throw Rejection("NOPERM " + prefixes->explain_refusal("write '" + escape(call.key) + "'"));
+    if (!call.operation && !call.is_for_impossible_row()) check_writable(call.key, prefixes);
   }
-}
-
-// phpredis releases a session's lock by a script. If that fails, later requests report their
-// sessions as saved, and store nothing. It does throw at this refusal.
-void check_session_lock(std::string_view name, const Job& job, const Context& context) {
-  if (name != "SET" || !might_be_phpredis(name, context)) return;
-  const Call& call = job.calls.front();
-  if (call.kind != Call::Kind::kInsert || !call.key.ends_with("_LOCK")) return;
-  // Its value is the host's name, a bar, and the process's ID.
-  const size_t bar = call.value.rfind('|');
-  uint32_t process = 0;
-  if (bar == std::string::npos || !absl::SimpleAtoi(call.value.substr(bar + 1), &process)) return;
-  throw unsupported(
-      "PHP could never release this session's lock, since roamtree runs no scripts; turn "
-      "redis.session.locking_enabled off.");
 }
 
 void check_access(const Command& command, const Context& context) {
@@ -193,9 +170,68 @@ Job refuse_unmistakably(std::string_view name, size_t elements, const std::strin
 
 // How many elements the client expects. Where any number will do, some need pairs.
 size_t elements_of_reply(const Words& words, const Context& context) {
-  if (context.transaction) return context.transaction->commands;
+  if (context.multi.is_open()) return context.multi.commands();
   if (words.front() == "HMGET" && words.size() > 2) return words.size() - 2;
   return words.front() == "MGET" ? words.size() - 1 : 2;
+}
+
+// Takes the command's name. Throws a Rejection unless the connection may send such a command.
+const Command& take_command(Arguments& arguments, Context& context) {
+  const int words = static_cast<int>(arguments.left());
+  const std::string name = arguments.take();
+  const Command* command = find_command(name);
+  if (command == nullptr) reject_browsers(name, context);
+  // Clients carry on after a SELECT that is refused, whatever the reason. Only one that runs can
+  // bring them back to database 0.
+  if (command != nullptr && command->name == "select") {
+    context.wants_other_database |= arguments.peek() != "0";
+  }
+  if (!context.authenticated && (command == nullptr || command->access != kBeforeAuth)) {
+    throw Rejection("NOAUTH Authentication required.");
+  }
+  if (command == nullptr) throw unknown_command(name);
+  if (command->arity < 0 ? words < -command->arity : words != command->arity) {
+    throw Rejection(fmt::format("ERR wrong number of arguments for '{}' command", command->name));
+  }
+  check_access(*command, context);
+  return *command;
+}
+
+// Whether Redis would also give an error. Otherwise it is roamtree that will not run the command.
+bool is_as_in_redis(std::string_view error) {
+  return !error.starts_with("UNSUPPORTED") && !error.starts_with("NOPERM");
+}
+
+// As in Redis, a command with bad arguments is queued, and fails alone when the others run.
+Job plan_for_queue(Arguments& arguments, Context& context) {
+  const Command& command = take_command(arguments, context);
+  if (is_among(command.name, " hello auth select client rt.overlap ")) {
+    throw unsupported("A command that changes the connection cannot be part of a transaction.");
+  }
+  try {
+    return command.plan(arguments, context);
+  } catch (const Rejection& rejection) {
+    if (!is_as_in_redis(rejection.what())) throw;
+    return {.reply = reply::error(rejection.what())};
+  }
+}
+
+// What only roamtree refuses fails at EXEC, since that is where every client expects a failure.
+// Some stop reading at an earlier error, and take the rest of the replies for those of later
+// commands. But one that sends a transaction all at once reads all of its replies. If it might be
+// phpredis, an earlier error spares it the loss of its connection at EXEC.
+Job plan_in_transaction(Words words, Context& context) {
+  const size_t bytes = bytes_of(words);
+  const bool takes_errors = context.multi.is_pipelined() && might_be_phpredis(words[0], context);
+  Arguments arguments(std::move(words));
+  try {
+    context.multi.queue(plan_for_queue(arguments, context), bytes);
+  } catch (const Rejection& rejection) {
+    const bool is_reported = takes_errors || is_as_in_redis(rejection.what());
+    context.multi.spoil(rejection.what(), is_reported);
+    if (is_reported) return {.reply = reply::error(rejection.what())};
+  }
+  return {.reply = reply::status("QUEUED")};
 }
 
 }  // namespace
@@ -212,35 +248,43 @@ bool may_log_in(const Words& words) {
   return is_word(words.front(), "auth") || (is_word(words.front(), "hello") && words.size() > 2);
 }
 
+size_t bytes_of(const Words& words) {
+  size_t bytes = 0;
+  for (const std::string& word : words) bytes += word.size() + sizeof(Call);
+  return bytes;
+}
+
+bool may_write(const Context& context) {
+  return !context.read_only && !context.shared_state.settings.has_read_only_credentials;
+}
+
 Job plan_next_command(Arguments& arguments, Context& context) {
-  const int words = static_cast<int>(arguments.left());
-  const std::string name = arguments.take();
-  const Command* command = find_command(name);
-  if (command == nullptr) reject_browsers(name, context);
-  // Clients carry on after a SELECT that is refused, whatever the reason. Only one that runs can
-  // bring them back to database 0.
-  if (command != nullptr && command->name == "select") {
-    context.wants_other_database |= arguments.peek() != "0";
-  }
-  if (!context.authenticated && (command == nullptr || command->access != kBeforeAuth)) {
-    throw Rejection("NOAUTH Authentication required.");
-  }
-  if (std::optional<Job> job = plan_transaction(name, context)) return *std::move(job);
-  if (command == nullptr) throw unknown_command(name);
-  if (command->arity < 0 ? words < -command->arity : words != command->arity) {
-    throw Rejection(fmt::format("ERR wrong number of arguments for '{}' command", command->name));
-  }
-  check_access(*command, context);
-  Job job = command->plan(arguments, context);
-  check_session_lock(name, job, context);
+  Job job = take_command(arguments, context).plan(arguments, context);
   check_prefixes(job, context.shared_state.settings.prefixes.get());
   return job;
 }
 
-Job plan_for_fault(const RequestReader& reader, const Context& context) {
+std::string run_on(View& view, Words words, bool may_write, SharedState& shared_state) {
+  Context context{.shared_state = shared_state, .authenticated = true};
+  Arguments arguments(std::move(words));
+  const Command& command = take_command(arguments, context);
+  if (command.access == kWrite && !may_write) throw Rejection("NOPERM This script may only read.");
+  const bool names_keys = command.keys != kNone && command.plan != watch && command.plan != once;
+  if (!names_keys && !is_among(command.name, " ping echo select ")) {
+    throw unsupported(fmt::format("A script cannot call '{}' in roamtree.", command.name));
+  }
+  std::string reply = run_on(view, command.plan(arguments, context));
+  // An error is a minus sign, its text, and the two bytes that end a line.
+  if (reply.starts_with('-')) throw Rejection(reply.substr(1, reply.size() - 3));
+  return reply;
+}
+
+Job plan_for_fault(const RequestReader& reader, Context& context) {
   const bool is_beyond_limits = reader.is_beyond_limits();
-  // A transaction fails only at its EXEC.
-  if (is_beyond_limits && context.transaction) return {.reply = reply::status("QUEUED")};
+  if (is_beyond_limits && context.multi.is_open()) {
+    context.multi.spoil(reader.fault(), /*is_reported=*/false);
+    return {.reply = reply::status("QUEUED")};
+  }
   const std::string error = reply::error(fmt::format(
       "{} Protocol error: {}", is_beyond_limits ? "UNSUPPORTED" : "ERR", reader.fault()));
   if (!is_beyond_limits || !might_mislead_phpredis(reader.name(), context)) return {.reply = error};
@@ -248,6 +292,10 @@ Job plan_for_fault(const RequestReader& reader, const Context& context) {
 }
 
 Job plan(Words words, Context& context) {
+  if (context.multi.is_open() &&
+      !is_among(words.front(), " multi exec discard watch quit reset ")) {
+    return plan_in_transaction(std::move(words), context);
+  }
   const bool fails_by_closing =
       might_mislead_phpredis(words.front(), context) && has_the_form_of_phpredis(words);
   const std::string name = fails_by_closing ? words.front() : "";

@@ -11,7 +11,9 @@
 #include "gateway/arguments.h"
 #include "gateway/cursors.h"
 #include "gateway/job.h"
+#include "gateway/multi.h"
 #include "gateway/resp.h"
+#include "gateway/script_cache.h"
 #include "gateway/settings.h"
 #include "gateway/view.h"
 
@@ -34,16 +36,9 @@ struct SharedState {
 
   const Settings settings;
   Cursors cursors;
+  ScriptCache scripts;
   RowBudget rows{.limit = settings.max_rows_in_flight};
   Counters counters;
-};
-
-// A transaction, of which no command is ever run.
-struct Transaction {
-  // The client did not wait for the reply to MULTI.
-  bool is_pipelined = false;
-  bool has_had_error = false;
-  size_t commands = 0;
 };
 
 // The state of one connection, which is what a command knows besides its arguments. A command
@@ -66,8 +61,7 @@ struct Context {
   bool read_only = false;
   // The last SELECT did not ask for database 0, so no command on keys is meant for that one.
   bool wants_other_database = false;
-  // Set between a MULTI and its EXEC or DISCARD.
-  std::optional<Transaction> transaction;
+  Multi multi;
   // Whether the client sent more without waiting for this command's reply.
   bool has_input_behind = false;
   // Nothing after this command is read.
@@ -76,7 +70,7 @@ struct Context {
 
 struct Command {
   enum class Access { kBeforeAuth, kConnection, kRead, kWrite };
-  enum class Keys { kNone, kFirst, kAll, kThird };
+  enum class Keys { kNone, kFirst, kAll, kPairs, kThird };
 
   std::string_view name;
   // The number of words, name included, as COMMAND reports it. An arity of -n means at least n.
@@ -95,17 +89,17 @@ const Command* find_command(std::string_view name);
 // Whether planning these words might compare a password.
 bool may_log_in(const Words& words);
 
+// Roughly the memory that the job of these words takes.
+size_t bytes_of(const Words& words);
+
 // Returns the job that the words ask for. If the words are at fault, the job is an error reply.
 Job plan(Words words, Context& context);
 // Returns the job that reports the reader's fault.
-Job plan_for_fault(const RequestReader& reader, const Context& context);
+Job plan_for_fault(const RequestReader& reader, Context& context);
 // Like `plan`, for a command that is nested in another. Throws a Rejection instead of returning an
 // error reply.
 Job plan_next_command(Arguments& arguments, Context& context);
 
-// Returns a job that runs `body` on a view of these keys, all at one instant. There may be none, or
-// repeats. Unless `may_write`, the body must not write.
-Job transact(std::vector<std::string> keys, bool may_write, Body body);
 // Runs a script's command on the view, and returns its reply in RESP2. Throws a Rejection if the
 // command fails, is not one on named keys, or would write though `may_write` is false.
 std::string run_on(View& view, Words words, bool may_write, SharedState& shared_state);

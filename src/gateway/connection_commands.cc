@@ -152,7 +152,8 @@ Job ping(Arguments& arguments, Context& /*context*/) {
   if (arguments.left() > 1) throw Rejection("ERR wrong number of arguments for 'ping' command");
   std::string pong = arguments.left() == 1 ? reply::bulk(arguments.take()) : reply::status("PONG");
   return {.calls = {{.kind = Call::Kind::kPing}},
-          .render = [pong = std::move(pong)](std::span<const Result>) { return pong; }};
+          .render = [pong = std::move(pong)](std::span<const Result>) { return pong; },
+          .fits_view = true};
 }
 
 Job echo(Arguments& arguments, Context& /*context*/) {

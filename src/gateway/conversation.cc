@@ -25,12 +25,6 @@ const Allowance& allowance(const Context& context) {
   return context.authenticated ? kUsersAllowance : kStrangersAllowance;
 }
 
-size_t bytes_of(const Words& words) {
-  size_t bytes = 0;
-  for (const std::string& word : words) bytes += word.size() + sizeof(Call);
-  return bytes;
-}
-
 WrongGuess hash_of(const Words& words) {
   std::string encoded;
   for (const std::string& word : words) encoded += reply::bulk(word);
@@ -89,6 +83,7 @@ void Conversation::abandon() {
   const RequestReader reader = std::exchange(reader_, {});
   const std::string output = std::exchange(output_, {});
   consumed_ = 0;
+  context_.multi = {};
 }
 
 std::optional<WrongGuess> Conversation::log_in() {
@@ -135,7 +130,7 @@ size_t Conversation::read_commands(size_t most) {
 // A client such as redis-cli would connect again, and its next commands would then be run.
 bool Conversation::must_skip_fault() const {
   return reader_.is_beyond_limits() && context_.authenticated &&
-         (context_.wants_other_database || context_.transaction);
+         (context_.wants_other_database || context_.multi.is_open());
 }
 
 void Conversation::add(Words words) {
@@ -146,7 +141,7 @@ void Conversation::add(Words words) {
 
 size_t Conversation::buffered_bytes() const {
   return reader_.bytes() + (login_ ? bytes_of(*login_) : 0) + pipeline_.bytes() +
-         output_.capacity();
+         context_.multi.bytes() + output_.capacity();
 }
 
 bool Conversation::is_backed_up() const {

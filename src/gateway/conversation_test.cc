@@ -287,9 +287,9 @@ TEST_F(ConversationTest, AfterARefusedSelectNoKeyIsUsedUntilASelectHasRun) {
   EXPECT_THAT(running(), ElementsAre("b"));
 }
 
-TEST_F(ConversationTest, ATransactionFailsAtItsEndAndRunsNothing) {
+TEST_F(ConversationTest, ATransactionThatOnlyRoamtreeRefusesFailsAtItsEndAndRunsNothing) {
   send("MULTI\n");
-  send("SET a 1\nGET a\nexec\n");
+  send("SET a 1\nLPUSH b 1\nexec\n");
   EXPECT_THAT(replies(), StartsWith("+OK\r\n+QUEUED\r\n+QUEUED\r\n-EXECABORT "));
   EXPECT_THAT(running(), IsEmpty());
 }

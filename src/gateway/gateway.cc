@@ -62,6 +62,8 @@ Gateway::Gateway(Settings settings, ClientOptions cluster)
                  [this](Origin origin, Result result) {
                    hand_back({origin, std::move(result)});
                  }),
+      transactor_(clock_, shared_state_.settings.prefixes.get(),
+                  std::bind_front(&Gateway::make_part, this)),
       client_(std::move(cluster)) {}
 
 std::optional<std::string> Gateway::listen() {
@@ -91,6 +93,7 @@ void Gateway::run() {
     }
     if (turns_to_catch_up_ == 0 || --turns_to_catch_up_ == 0) sequencer_.start_added();
     take_completions();
+    transactor_.run();
     if (clock_.now() >= sweep_at_) {
       drop_overdue();
       take_snapshot();
@@ -131,7 +134,8 @@ void Gateway::wait() {
   sequencer_.refuse_overdue();
   std::unique_lock lock(mutex_);
   const bool sleeps = completions_.empty() && due_.empty() && due_users_.empty() &&
-                      due_strangers_.empty() && !may_accept_ && !sequencer_.has_added();
+                      due_strangers_.empty() && !may_accept_ && !sequencer_.has_added() &&
+                      !transactor_.has_work();
   asleep_ = sleeps;
   lock.unlock();
   const Instant began = clock_.now();
@@ -261,9 +265,18 @@ void Gateway::note_departure(Connection& connection) {
 }
 
 void Gateway::start(Origin origin, Call call, Timeout timeout) {
+  const auto done = [this, origin](Result result) { hand_back({origin, std::move(result)}); };
+  if (call.kind == Call::Kind::kTransaction) {
+    return transactor_.start(std::move(call), connections_.at(origin.connection)->owner(),
+                             timeout.value_or(call_timeout_), done);
+  }
   if (call.kind == Call::Kind::kPing) timeout = ping_timeout();
-  make_call(client_, std::move(call), timeout, [this, origin](Result result) {
-    hand_back({origin, std::move(result)});
+  make_call(client_, std::move(call), timeout, done);
+}
+
+void Gateway::make_part(Call call, Timeout timeout, Client::Callback done) {
+  make_call(client_, std::move(call), timeout, [this, done = std::move(done)](Result result) {
+    hand_back({.result = std::move(result), .then = done});
   });
 }
 
@@ -282,7 +295,11 @@ void Gateway::take_completions() {
   std::vector<Completion> completions = std::exchange(completions_, {});
   lock.unlock();
   const Instant now = clock_.now();
-  for (auto& [origin, result] : completions) {
+  for (auto& [origin, result, then] : completions) {
+    if (then) {
+      then(std::move(result));
+      continue;
+    }
     if (!sequencer_.note_result(origin, result)) continue;
     const uint64_t id = origin.connection;
     Connection& connection = *connections_.at(id);

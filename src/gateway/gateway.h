@@ -35,6 +35,7 @@
 #include "gateway/sequencer.h"
 #include "gateway/strangers.h"
 #include "gateway/stream.h"
+#include "gateway/transactor.h"
 #include "net/clock_watch.h"
 #include "net/fair_queue.h"
 #include "net/poller.h"
@@ -70,6 +71,8 @@ class Gateway {
   struct Completion {
     Origin origin;
     Result result;
+    // If set, this takes the result, which is then for a part of a call.
+    Client::Callback then;
   };
 
   Duration ping_timeout() const;
@@ -84,6 +87,7 @@ class Gateway {
   bool make_room(net::Descriptor& socket, const std::string& host);
   void admit(net::Descriptor socket, std::string host);
   void start(Origin origin, Call call, Timeout timeout);
+  void make_part(Call call, Timeout timeout, Client::Callback done);
   void note_departure(Connection& connection);
   void hand_back(Completion completion);
   void take_completions();
@@ -146,6 +150,7 @@ class Gateway {
 
   const Duration call_timeout_;
   Sequencer sequencer_;
+  Transactor transactor_;
   // The client is declared last, so that its callbacks have stopped before the other members are
   // destroyed.
   Client client_;

@@ -10,8 +10,6 @@ namespace roamtree::gateway {
 Job get(Arguments& arguments, Context& context);
 Job mget(Arguments& arguments, Context& context);
 Job exists(Arguments& arguments, Context& context);
-Job ttl(Arguments& arguments, Context& context);
-Job pttl(Arguments& arguments, Context& context);
 Job type(Arguments& arguments, Context& context);
 Job length(Arguments& arguments, Context& context);
 Job set(Arguments& arguments, Context& context);
@@ -19,11 +17,47 @@ Job setnx(Arguments& arguments, Context& context);
 Job setex(Arguments& arguments, Context& context);
 Job psetex(Arguments& arguments, Context& context);
 Job getset(Arguments& arguments, Context& context);
+Job mset(Arguments& arguments, Context& context);
+Job msetnx(Arguments& arguments, Context& context);
+Job append_to(Arguments& arguments, Context& context);
 Job del(Arguments& arguments, Context& context);
 Job delifeq(Arguments& arguments, Context& context);
 Job getdel(Arguments& arguments, Context& context);
 Job once(Arguments& arguments, Context& context);
 Job new_id(Arguments& arguments, Context& context);
+
+// Those on numbers (counter_commands.cc).
+Job incr(Arguments& arguments, Context& context);
+Job decr(Arguments& arguments, Context& context);
+Job incrby(Arguments& arguments, Context& context);
+Job decrby(Arguments& arguments, Context& context);
+Job incrbyfloat(Arguments& arguments, Context& context);
+
+// Those on when a key expires (expiry_commands.cc).
+Job ttl(Arguments& arguments, Context& context);
+Job pttl(Arguments& arguments, Context& context);
+Job expiretime(Arguments& arguments, Context& context);
+Job pexpiretime(Arguments& arguments, Context& context);
+Job expire(Arguments& arguments, Context& context);
+Job pexpire(Arguments& arguments, Context& context);
+Job expireat(Arguments& arguments, Context& context);
+Job pexpireat(Arguments& arguments, Context& context);
+Job persist(Arguments& arguments, Context& context);
+Job getex(Arguments& arguments, Context& context);
+
+// Those of transactions (multi.cc).
+Job multi(Arguments& arguments, Context& context);
+Job exec(Arguments& arguments, Context& context);
+Job discard(Arguments& arguments, Context& context);
+Job watch(Arguments& arguments, Context& context);
+Job unwatch(Arguments& arguments, Context& context);
+
+// Those of scripts (script_commands.cc).
+Job eval(Arguments& arguments, Context& context);
+Job evalsha(Arguments& arguments, Context& context);
+Job eval_read_only(Arguments& arguments, Context& context);
+Job evalsha_read_only(Arguments& arguments, Context& context);
+Job script(Arguments& arguments, Context& context);
 
 // The commands that read keys in order (scan_commands.cc).
 Job scan(Arguments& arguments, Context& context);

@@ -41,6 +41,12 @@ struct Job {
   std::function<std::string(Results)> render;
   // If not, the values in the results are dropped after each wave.
   bool needs_values = true;
+  // Whether `render` looks at when a key expires.
+  bool needs_expiry = false;
+  // Whether `render` is also called for a step that has failed with kBadInput.
+  bool renders_bad_steps = false;
+  // Whether it can run on a View, as part of a transaction (record_job.h).
+  bool fits_view = false;
   // Whether its command is roamtree's own, so that bad input is not what Redis would accept.
   bool is_own = false;
   // The reply of a job that has no calls.

@@ -10,28 +10,26 @@ namespace {
 
 // The rest of what COMMAND LIST gives in Redis 7.0, and some later additions.
 constexpr std::string_view kCommandsOfRedis =
-    " acl append asking bgrewriteaof bgsave bitcount bitfield bitfield_ro bitop bitpos blmove"
-    " blmpop blpop brpop brpoplpush bzmpop bzpopmax bzpopmin cluster copy dbsize debug decr"
-    " decrby delex digest dump eval eval_ro evalsha evalsha_ro expire expireat expiretime"
-    " failover fcall fcall_ro flushall flushdb function geoadd geodist geohash geopos"
+    " acl asking bgrewriteaof bgsave bitcount bitfield bitfield_ro bitop bitpos blmove blmpop"
+    " blpop brpop brpoplpush bzmpop bzpopmax bzpopmin cluster copy dbsize debug delex digest"
+    " dump failover fcall fcall_ro flushall flushdb function geoadd geodist geohash geopos"
     " georadius georadius_ro georadiusbymember georadiusbymember_ro geosearch geosearchstore"
-    " getbit getex getrange hdel hexists hexpire hexpireat hexpiretime hget hgetall hgetdel"
-    " hgetex hincrby hincrbyfloat hkeys hlen hmget hmset hpersist hpexpire hpexpireat"
-    " hpexpiretime hpttl hrandfield hscan hset hsetex hsetnx hstrlen httl hvals incr incrby"
-    " incrbyfloat keys lastsave latency lcs lindex linsert llen lmove lmpop lolwut lpop lpos"
-    " lpush lpushx lrange lrem lset ltrim memory migrate module monitor move mset msetex"
-    " msetnx object persist pexpire pexpireat pexpiretime pfadd pfcount pfdebug pfmerge"
-    " pfselftest psubscribe psync publish pubsub punsubscribe randomkey readonly readwrite"
-    " rename renamenx replconf replicaof reset restore restore-asking role rpop rpoplpush"
-    " rpush rpushx sadd save scard script sdiff sdiffstore setbit setrange shutdown sinter"
-    " sintercard sinterstore sismember slaveof slowlog smembers smismember smove sort sort_ro"
-    " spop spublish srandmember srem sscan ssubscribe subscribe substr sunion sunionstore"
-    " sunsubscribe swapdb sync time touch unsubscribe unwatch wait waitaof watch xack xackdel"
-    " xadd xautoclaim xclaim xdel xdelex xgroup xinfo xlen xpending xrange xread xreadgroup"
-    " xrevrange xsetid xtrim zadd zcard zcount zdiff zdiffstore zincrby zinter zintercard"
-    " zinterstore zlexcount zmpop zmscore zpopmax zpopmin zrandmember zrange zrangebylex"
-    " zrangebyscore zrangestore zrank zrem zremrangebylex zremrangebyrank zremrangebyscore"
-    " zrevrange zrevrangebylex zrevrangebyscore zrevrank zscan zscore zunion zunionstore ";
+    " getbit getrange hdel hexists hexpire hexpireat hexpiretime hget hgetall hgetdel hgetex"
+    " hincrby hincrbyfloat hkeys hlen hmget hmset hpersist hpexpire hpexpireat hpexpiretime"
+    " hpttl hrandfield hscan hset hsetex hsetnx hstrlen httl hvals keys lastsave latency lcs"
+    " lindex linsert llen lmove lmpop lolwut lpop lpos lpush lpushx lrange lrem lset ltrim"
+    " memory migrate module monitor move msetex object pfadd pfcount pfdebug pfmerge pfselftest"
+    " psubscribe psync publish pubsub punsubscribe randomkey readonly readwrite rename renamenx"
+    " replconf replicaof reset restore restore-asking role rpop rpoplpush rpush rpushx sadd save"
+    " scard sdiff sdiffstore setbit setrange shutdown sinter sintercard sinterstore sismember"
+    " slaveof slowlog smembers smismember smove sort sort_ro spop spublish srandmember srem"
+    " sscan ssubscribe subscribe substr sunion sunionstore sunsubscribe swapdb sync time touch"
+    " unsubscribe wait waitaof xack xackdel xadd xautoclaim xclaim xdel xdelex xgroup xinfo xlen"
+    " xpending xrange xread xreadgroup xrevrange xsetid xtrim zadd zcard zcount zdiff zdiffstore"
+    " zincrby zinter zintercard zinterstore zlexcount zmpop zmscore zpopmax zpopmin zrandmember"
+    " zrange zrangebylex zrangebyscore zrangestore zrank zrem zremrangebylex zremrangebyrank"
+    " zremrangebyscore zrevrange zrevrangebylex zrevrangebyscore zrevrank zscan zscore zunion"
+    " zunionstore ";
 constexpr std::string_view kSubcommandsOfRedis =
     " client|caching client|getredir client|help client|info client|kill client|list"
     " client|no-evict client|no-touch client|pause client|reply client|tracking"
@@ -46,10 +44,7 @@ struct Advice {
 };
 
 constexpr auto kAdvice = std::to_array<Advice>({
-    {" mset msetnx rename renamenx ", "nothing is atomic over several keys; send a SET for each"},
-    {" watch unwatch eval evalsha fcall script ", "use SET with NX or IFEQ, or DELIFEQ"},
-    {" incr incrby decr decrby append ", "GET the value, and SET the new one with IFEQ"},
-    {" expire pexpire expireat persist getex ", "use SET key value IFEQ value [EX seconds]"},
+    {" rename renamenx copy getrange setrange fcall ", "use a script, with EVAL"},
     {" keys dbsize randomkey ", "use SCAN or RT.RANGE"},
 });
 

@@ -28,7 +28,9 @@ std::string reply_to(const Job& job, std::span<const Result> results) {
   }
   const Result* bad = find(results, Outcome::kBadInput);
   const Result* failed = bad != nullptr ? bad : find(results, Outcome::kRefused);
-  if (failed == nullptr) return job.render(results);
+  if (failed == nullptr || (job.renders_bad_steps && failed->failed_step != 0)) {
+    return job.render(results);
+  }
   if (job.is_write() && find(results, Outcome::kDone) != nullptr) {
     return reply::error("PARTIAL Only some of the keys were removed. " + failed->message);
   }

@@ -1,42 +1,17 @@
 #include "gateway/handlers.h"
 
-#include <fmt/format.h>
-
-#include <algorithm>
+#include "gateway/expiry.h"
+#include "gateway/record_job.h"
 
 namespace roamtree::gateway {
 namespace {
 
 using Kind = Call::Kind;
-using Render = std::string (*)(Results results, Protocol protocol);
-
-// What TTL says instead of a time.
-constexpr int kPermanent = -1;
-constexpr int kAbsent = -2;
-
-std::string as_value(Results results, Protocol protocol) {
-  return reply::bulk_or_null(results.front().value, protocol);
-}
 
 std::string as_values(Results results, Protocol protocol) {
   std::string values = reply::array(results.size());
   for (const Result& result : results) values += reply::bulk_or_null(result.value, protocol);
   return values;
-}
-
-std::string as_count(Results results, Protocol /*protocol*/) {
-  return reply::integer(std::ranges::count_if(results, &Result::ok));
-}
-
-std::string as_ok_or_null(Results results, Protocol protocol) {
-  return results.front().ok() ? reply::ok() : reply::null(protocol);
-}
-
-template <typename Unit>
-std::string as_ttl(Results results, Protocol /*protocol*/) {
-  const Result& result = results.front();
-  if (!result.ok()) return reply::integer(kAbsent);
-  return reply::integer(result.ttl ? std::chrono::round<Unit>(*result.ttl).count() : kPermanent);
 }
 
 std::string as_type(Results results, Protocol /*protocol*/) {
@@ -47,25 +22,10 @@ std::string as_length(Results results, Protocol /*protocol*/) {
   return reply::integer(results.front().value.value_or("").size());
 }
 
-Job job_of(std::vector<Call> calls, Render render, const Context& context) {
-  return {.calls = std::move(calls),
-          .render = [render, protocol = context.protocol](Results results) {
-            return render(results, protocol);
-          }};
-}
-
-Job job_of(Call call, Render render, const Context& context) {
-  std::vector<Call> calls;
-  calls.push_back(std::move(call));
-  return job_of(std::move(calls), render, context);
-}
-
 Job for_each_key(Kind kind, Arguments& arguments, Render render, const Context& context) {
   std::vector<Call> calls;
   while (arguments.left() > 0) calls.push_back({.kind = kind, .key = arguments.take()});
-  Job job = job_of(std::move(calls), render, context);
-  job.needs_values = render != as_count;
-  return job;
+  return job_of(std::move(calls), render, context);
 }
 
 Job read(Arguments& arguments, Render render, const Context& context) {
@@ -76,40 +36,35 @@ Call take_row(Kind kind, Arguments& arguments) {
   return {.kind = kind, .key = arguments.take(), .value = arguments.take()};
 }
 
+void check_put(const Call& call) {
+  check_row(call.key, call.value);
+  if (call.write.if_value) check_row(call.key, *call.write.if_value);
+}
+
 Job store(Call call, Render render, const Context& context) {
-  if (!is_key(call.key)) {
-    throw unsupported(fmt::format("The key is {} bytes long; use a key of 1 to {} bytes.",
-                                  call.key.size(), kMaxKeyBytes));
-  }
-  const size_t bytes = std::max(call.value.size(), call.write.if_value.value_or("").size());
-  if (bytes > kMaxValueBytes) {
-    throw unsupported(fmt::format("The value is {} bytes long; use a value of at most {} bytes.",
-                                  bytes, kMaxValueBytes));
-  }
+  check_put(call);
   return job_of(std::move(call), render, context);
 }
 
-std::chrono::milliseconds to_ttl(std::string_view text, std::chrono::milliseconds unit) {
-  const int64_t count = to_integer(text);
-  if (count <= 0 || count > std::chrono::milliseconds::max() / unit) {
-    throw Rejection("ERR invalid expire time");
-  }
-  if (count > kMaxTtl / unit) throw unsupported("A time to live may be at most a hundred years.");
-  return count * unit;
+// For a put that keeps its key's expiry time, or that names one.
+Job store_on_view(const Call& call, std::optional<Expiry> expiry, Render render,
+                  Protocol protocol) {
+  check_put(call);
+  return transact({call.key}, /*may_write=*/true, [=](View& view) {
+    const Result result = make_on(view, call, /*needs_value=*/render == as_value);
+    if (result.ok() && expiry) view.touch(call.key, expiry->left());
+    return render({&result, 1}, protocol);
+  });
 }
 
-Job set_for(std::chrono::milliseconds unit, Arguments& arguments, const Context& context) {
+Job set_for(std::string_view form, Arguments& arguments, const Context& context) {
   Call call{.kind = Kind::kPut, .key = arguments.take()};
-  call.write.ttl = to_ttl(arguments.take(), unit);
+  call.write.ttl = Expiry(form, arguments.take(), /*must_be_positive=*/true).left();
   call.value = arguments.take();
   return store(std::move(call), as_ok_or_null, context);
 }
 
-Rejection bad_set() {
-  return Rejection("ERR syntax error: SET takes [NX | XX | IFEQ value] [EX s | PX ms] [GET]");
-}
-
-void take_set_options(Arguments& arguments, Call& call) {
+std::optional<Expiry> take_set_options(Arguments& arguments, Call& call) {
   Choice condition;
   Choice expiry;
   while (arguments.left() > 0) {
@@ -117,17 +72,30 @@ void take_set_options(Arguments& arguments, Call& call) {
       call.write.return_previous = true;
     } else if (!condition.take_if(arguments, {"nx", "xx", "ifeq"}) &&
                !expiry.take_if(arguments, {"ex", "px", "exat", "pxat", "keepttl"})) {
-      throw bad_set();
+      throw Rejection("ERR syntax error: SET takes [NX | XX | IFEQ value] [EX s | PX ms] [GET]");
     }
   }
   if (condition.name == "nx") call.kind = Kind::kInsert;
   call.write.if_present = condition.name == "xx";
   if (condition.name == "ifeq") call.write.if_value = std::move(condition.argument);
-  if (expiry.name.empty()) return;
-  if (expiry.name != "ex" && expiry.name != "px") {
-    throw unsupported("SET has no EXAT, PXAT or KEEPTTL in roamtree; use EX or PX.");
+  call.keeps_ttl = expiry.name == "keepttl";
+  if (expiry.name.empty() || call.keeps_ttl) return std::nullopt;
+  return Expiry(expiry.name, expiry.argument, /*must_be_positive=*/true);
+}
+
+std::vector<AtomicStep> take_puts(Arguments& arguments, size_t most) {
+  if (arguments.left() % 2 != 0)
+    throw Rejection("ERR wrong number of arguments: a key lacks its value");
+  if (arguments.left() / 2 > most) {
+    throw unsupported("This command may set at most " + std::to_string(most) + " keys.");
   }
-  call.write.ttl = to_ttl(expiry.argument, expiry.name == "ex" ? 1000ms : 1ms);
+  std::vector<AtomicStep> puts;
+  while (arguments.left() > 0) {
+    Call row = take_row(Kind::kPut, arguments);
+    check_put(row);
+    puts.push_back(AtomicStep::put(std::move(row.key), std::move(row.value)));
+  }
+  return puts;
 }
 
 }  // namespace
@@ -138,18 +106,14 @@ Job exists(Arguments& arguments, Context& context) { return read(arguments, as_c
 Job type(Arguments& arguments, Context& context) { return read(arguments, as_type, context); }
 Job length(Arguments& arguments, Context& context) { return read(arguments, as_length, context); }
 
-Job ttl(Arguments& arguments, Context& context) {
-  return read(arguments, as_ttl<std::chrono::seconds>, context);
-}
-
-Job pttl(Arguments& arguments, Context& context) {
-  return read(arguments, as_ttl<std::chrono::milliseconds>, context);
-}
-
 Job set(Arguments& arguments, Context& context) {
   Call call = take_row(Kind::kPut, arguments);
-  take_set_options(arguments, call);
+  const std::optional<Expiry> expiry = take_set_options(arguments, call);
   const Render render = call.write.return_previous ? as_value : as_ok_or_null;
+  if (call.keeps_ttl || (expiry && expiry->is_absolute())) {
+    return store_on_view(call, expiry, render, context.protocol);
+  }
+  if (expiry) call.write.ttl = expiry->left();
   // An insert replaces nothing, and reports what stood in its way without being asked.
   if (call.kind == Kind::kInsert) call.write.return_previous = false;
   return store(std::move(call), render, context);
@@ -159,13 +123,36 @@ Job setnx(Arguments& arguments, Context& context) {
   return store(take_row(Kind::kInsert, arguments), as_count, context);
 }
 
-Job setex(Arguments& arguments, Context& context) { return set_for(1s, arguments, context); }
-Job psetex(Arguments& arguments, Context& context) { return set_for(1ms, arguments, context); }
+Job setex(Arguments& arguments, Context& context) { return set_for("ex", arguments, context); }
+Job psetex(Arguments& arguments, Context& context) { return set_for("px", arguments, context); }
+
+Job mset(Arguments& arguments, Context& context) {
+  return job_of(Call::atomic(take_puts(arguments, kMaxSteps)), as_ok_or_null, context);
+}
+
+Job msetnx(Arguments& arguments, Context& context) {
+  const std::vector<AtomicStep> puts = take_puts(arguments, kMaxSteps / 2);
+  std::vector<AtomicStep> steps;
+  steps.reserve(2 * puts.size());
+  for (const AtomicStep& put : puts) steps.push_back(AtomicStep::expect_absent(put.key));
+  steps.insert(steps.end(), puts.begin(), puts.end());
+  return job_of(Call::atomic(std::move(steps)), as_count, context);
+}
 
 Job getset(Arguments& arguments, Context& context) {
   Call call = take_row(Kind::kPut, arguments);
   call.write.return_previous = true;
   return store(std::move(call), as_value, context);
+}
+
+Job append_to(Arguments& arguments, Context& /*context*/) {
+  const std::string key = arguments.take();
+  return transact({key}, /*may_write=*/true, [key, end = arguments.take()](View& view) {
+    std::string value = view.value(key).value_or("") + end;
+    const auto length = static_cast<int64_t>(value.size());
+    view.put_keeping_ttl(key, std::move(value));
+    return reply::integer(length);
+  });
 }
 
 Job del(Arguments& arguments, Context& context) {
@@ -190,11 +177,16 @@ Job once(Arguments& arguments, Context& context) {
   // The nested command is looked up before it is planned, since planning some commands changes the
   // connection.
   const Command* command = find_command(arguments.peek());
-  if (command != nullptr && command->access == Command::Access::kWrite && command->plan != once) {
+  if (command != nullptr && command->access == Command::Access::kWrite && command->plan != once &&
+      command->plan != prepare) {
     Job job = plan_next_command(arguments, context);
-    job.calls.front().write.request_id = id;
-    job.is_own = true;
-    if (job.calls.size() == 1 && command->plan != prepare) return job;
+    // A repeated transaction would read other values, and so would not be the same request.
+    if (job.calls.size() == 1 && job.calls.front().kind != Kind::kTransaction) {
+      job.calls.front().write.request_id = id;
+      job.fits_view = false;
+      job.is_own = true;
+      return job;
+    }
   }
   throw Rejection("ERR RT.ONCE takes a request ID, and then a write that is one operation.");
 }

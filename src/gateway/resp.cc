@@ -174,6 +174,10 @@ void append_bulk(std::string& out, std::string_view bytes) {
 
 std::string null(Protocol protocol) { return protocol == Protocol::kResp3 ? "_\r\n" : "$-1\r\n"; }
 
+std::string null_array(Protocol protocol) {
+  return protocol == Protocol::kResp2 ? "*-1\r\n" : null(protocol);
+}
+
 std::string bulk_or_null(const std::optional<std::string>& bytes, Protocol protocol) {
   return bytes ? bulk(*bytes) : null(protocol);
 }

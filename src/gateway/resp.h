@@ -83,6 +83,7 @@ std::string integer(int64_t number);
 std::string bulk(std::string_view bytes);
 void append_bulk(std::string& out, std::string_view bytes);
 std::string null(Protocol protocol);
+std::string null_array(Protocol protocol);
 std::string bulk_or_null(const std::optional<std::string>& bytes, Protocol protocol);
 std::string array(size_t elements);
 std::string map(size_t pairs, Protocol protocol);
