@@ -94,6 +94,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [witnesses](witnesses.md) | Confirming a read in the round trip that answers it |
 | [unlogged-losers](unlogged-losers.md) | A losing write needs no log entry |
 | [late-seconds](late-seconds.md) | What stalled loops and commits, and what a write still costs |
+| [cold-keys](cold-keys.md) | What a leaf costs that is not in the cache |
 | [id-generations](id-generations.md) | Callers' request IDs in generations, and moves of ranges that have many |
 | [cost-of-a-read](cost-of-a-read.md) | Descents in turn, and what did not pay |
 | [passing-an-operation-on](passing-an-operation-on.md) | A relay's cost, and why the wire stays Protocol Buffers |
@@ -108,6 +109,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [relays-by-price](relays-by-price.md) | Whether to go through a relay, and which |
 | [openings](openings.md) | Where the time of an opening goes, and what shortens it |
 | [openings-before-relays](openings-before-relays.md) | The first trace of an opening, in the simulator |
+| [three-blind-spots](three-blind-spots.md) | Demand that was cut off, loads that were priced as writes, and routes that were learnt at every timeout |
 | [pacing](pacing.md) | How long to let work gather |
 | [one-plan](one-plan.md) | One objective for cuts, joins and moves, and paying for a move before it is made |
 | [hot-ranges](hot-ranges.md) | Cutting by load, and spreading a bulk load |
