@@ -36,7 +36,7 @@ Each ran once, on a busy machine. **A wrong guess:** D38 and D40 were taken for 
 ## What each part gains
 
 - **The window of two rounds.** Without it, three of the four `HotKeyTest`s fail. They are the scripts of D38 and D40 in simulated time, since on real processes a slow machine alone gets a pipeline refused. A round is the shorter of the last two, so an outage does not widen the window.
-- **One at a time while that is cheap.** 0.8.0 kept any two writes in order once the first had waited for 0.1 s, and [D26](D26-a-hot-key-queued-for-good.md)'s fix gave that up. It is back for a queue's first two rounds, and for any queue that it can empty in 0.1 s, which therefore cannot stay old. It also replaces the rules for a pipeline that gathered in a pause and for a `DEL` behind a reply, and the counting of segments.
+- **One at a time while that is cheap.** 0.8.0 kept any two writes in order once the first had waited for 0.1 s, and [D26](D26-a-hot-key-queued-for-good.md)'s fix gave that up. It is back for a queue's first two rounds, for one of up to three writes, and for any queue that it can empty in 0.1 s, which therefore cannot stay old. It also replaces the rules for a pipeline that gathered in a pause and for a `DEL` behind a reply, and the counting of segments.
 - **Waking every `DEL` that a call will wait for,** and not only the first. `ACallThatWaitsForPlacesHasThemAllStart` fails without it, but the simulated D40 does not.
 - **Catching up.** The first form ended as soon as a turn found nothing to read. But a process that is stopped in its poll wakes with no events, so it lost the sale in `test_writes_that_gathered_in_a_pause_run_in_the_order_in_which_they_came`.
 - **[D33](D33-a-cut-in-a-handshake.md)'s handshake must take 0.1 s** to be suspect, and not 20 ms. Clients that half-close from nearer than that are served as by 0.8.0.
@@ -64,7 +64,7 @@ A few clients of a far key get two thirds of 0.8.0's rate, since each waits for 
 
 ## What remains
 
-- On a key with a long queue, a write that is given up unseen within the window has no order with its sale (D25). 0.8.0 kept that order after a delay, at one write a round.
+- On a key with four or more writes waiting, one that is given up unseen within the window has no order with its sale (D25). **There this is less safe than 0.8.0,** which kept that order after a delay, at one write a round. No rule can have both until the cluster keeps a client's writes to a key in order.
 - A write that is read only after its sale has been judged runs after it, as in 0.8.0 (D28). That takes a TLS handshake that was under way in the pause, or more input than twenty turns can read.
 - A pipeline whose command waits for a second behind a very long `DEL` counts as stalled, and its writes to keys that others have used are refused.
 - Over a round trip of 100 ms, pauses of 0.3 s still leave some pipelines a second without a reply, and so get them refused.

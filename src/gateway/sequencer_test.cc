@@ -119,19 +119,28 @@ TEST_F(SequencerTest, CallsWaitForARunningWriteThoughNothingShowsThatItsClientHa
 
 TEST_F(SequencerTest, WritesThatCameTogetherStartTogetherHoweverLongTheyWaited) {
   make_busy(60ms);
-  send(2, {kPut, "seat", "b"});
-  send(3, {kPut, "seat", "c"});
+  for (const uint64_t id : {1, 2, 3, 4}) send(id, {kPut, "seat", std::to_string(id)});
   time += 150ms;
   read_elsewhere("aisle");
   end("last");
-  EXPECT_THAT(names(), ElementsAre("b", "c"));
+  EXPECT_THAT(names(), ElementsAre("1", "2", "3", "4"));
 }
 
-TEST_F(SequencerTest, UnlessTheyCanAllRunInTurnAtOnce) {
+TEST_F(SequencerTest, UnlessTheyAreFew) {
+  make_busy(200ms);
+  send(2, {kPut, "seat", "given up"});
+  time += 150ms;
+  send(3, {kPut, "seat", "sale"});
+  wait_out_holds();
+  end("last");
+  EXPECT_THAT(names(), ElementsAre("given up"));
+}
+
+TEST_F(SequencerTest, OrCanAllRunInTurnAtOnce) {
   make_busy(2ms);
   send(2, {kPut, "seat", "given up"});
   time += 50ms;
-  send(3, {kPut, "seat", "sale"});
+  for (const uint64_t id : {3, 4, 5}) send(id, {kPut, "seat", "sale"});
   time += 50ms;
   end("last");
   EXPECT_THAT(names(), ElementsAre("given up"));
@@ -139,7 +148,7 @@ TEST_F(SequencerTest, UnlessTheyCanAllRunInTurnAtOnce) {
 
 TEST_F(SequencerTest, ARoundThatAFaultHasProlongedLetsNoMoreWritesStartTogether) {
   make_busy(40ms);
-  for (const uint64_t connection : {1, 2, 3}) {
+  for (const uint64_t connection : {1, 2, 3, 4}) {
     send(connection, {kPut, "seat", std::to_string(connection)});
     time += 100ms;
   }
@@ -296,9 +305,9 @@ TEST_F(SequencerTest, AReplyDoesNotMakeAWriteThatTakesItsPlaceLookNew) {
 
 TEST_F(SequencerTest, ButOnABusyKeyPipelinedDelsThatTakeTheirPlacesTogetherRunTogether) {
   make_busy(60ms);
-  for (const uint64_t connection : {1, 2}) caller(connection).presence.note_input(time, 100, false);
+  for (const uint64_t id : {1, 2, 3, 4}) caller(id).presence.note_input(time, 100, false);
   time += 300ms;
-  for (const uint64_t connection : {1, 2}) {
+  for (const uint64_t connection : {1, 2, 3, 4}) {
     caller(connection).presence.note_reply(time);
     sequencer.take_place(caller(connection), {}, {kErase, "seat"});
   }

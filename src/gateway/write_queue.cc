@@ -7,6 +7,9 @@ namespace roamtree::gateway {
 namespace {
 
 constexpr int kRoundsPerWindow = 2;
+// So few run one at a time however long a round is. More would keep a far key's clients waiting
+// until they counted as stalled (presence.h).
+constexpr int kFewWrites = 3;
 // Rounds that take longer than this are slow for a fault, and clients do give up during those.
 constexpr Duration kLongestWindow = 500ms;
 
@@ -36,7 +39,8 @@ std::optional<uint64_t> WriteQueue::write_to_wait_for(const Member& call, Instan
   if (later != blocking_.begin()) return *std::prev(later);
   const Duration window = std::clamp(kRoundsPerWindow * round_, kLateAfter, kLongestWindow);
   if (const auto write = first_until(call.date.latest - window, by_latest_, call)) return write;
-  if (round_ * std::ssize(by_latest_) > kLateAfter) return std::nullopt;
+  const auto writes = std::ssize(by_latest_);
+  if (writes > kFewWrites && round_ * writes > kLateAfter) return std::nullopt;
   return first_until(now - kLateAfter, by_earliest_, call);
 }
 

@@ -8,7 +8,8 @@
 //  1. is running, or whose client may have left;
 //  2. came a *window* before it. The window is kLateAfter, or two rounds if that is longer, since
 //     no client of a busy key can count on a reply sooner; or
-//  3. may be kLateAfter old by now, if the whole queue can run one at a time within that time.
+//  3. may be kLateAfter old by now, if the queue is short: it has only a few writes, or they
+//     can all run one at a time within kLateAfter.
 //
 // The others start together. **Each round therefore serves the arrivals of at least two,** or else
 // the queue is short, so a hot key catches up after any delay.
