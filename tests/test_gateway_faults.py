@@ -184,7 +184,8 @@ def test_a_stop_tells_each_command_whether_it_ran(new_cluster, new_gateway):
     cluster = new_cluster(3, "--rtt-ms", 20)
     gateway = new_gateway(cluster)
     wire = gateway.wire()
-    wire.send(*(("SET", f"{number:03}", "") for number in range(900)))
+    # A batch ends at a key that it has written, so these go in pairs.
+    wire.send(*(("SET", f"{number // 2:03}", "") for number in range(900)))
     replies = [wire.read()]
     gateway.process.terminate()
     with pytest.raises(ConnectionAbortedError):
@@ -192,4 +193,4 @@ def test_a_stop_tells_each_command_whether_it_ran(new_cluster, new_gateway):
             replies.append(wire.read())
     done = replies.count("OK")
     assert {reply.code for reply in replies[done:]} == {"REFUSED"}
-    assert cluster("dump").stdout.split() == [f"{number:03}" for number in range(done)]
+    assert cluster("dump").stdout.split() == [f"{number:03}" for number in range((done + 1) // 2)]

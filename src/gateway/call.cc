@@ -62,7 +62,7 @@ Result refusal_to_read() {
 }
 
 void make_call(Client& client, Call call, Timeout timeout, Client::Callback done) {
-  RT_CHECK(call.kind != Call::Kind::kTransaction);
+  RT_CHECK(call.kind != Call::Kind::kBatch && call.kind != Call::Kind::kTransaction);
   WriteOptions& write = call.write;
   write.timeout = timeout;
   call.scan.timeout = timeout;
@@ -84,6 +84,7 @@ void make_call(Client& client, Call call, Timeout timeout, Client::Callback done
     case Call::Kind::kAtomic:
       return client.atomic(call.operation->steps, options_like<AtomicOptions>(write),
                            std::move(done));
+    case Call::Kind::kBatch:
     case Call::Kind::kTransaction:
     case Call::Kind::kOther:
       return call.operation->make(client, write, std::move(done));

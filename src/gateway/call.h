@@ -23,6 +23,8 @@ struct WatchedKey {
   bool has_changed = false;
 };
 
+struct Call;
+
 // The arguments of a call that is not on one key, and is no scan.
 struct Operation {
   void add_key(const std::string& key, bool may_write);
@@ -37,8 +39,11 @@ struct Operation {
   // The most rows that it may hold or return.
   size_t rows = 1;
 
-  // For kAtomic.
+  // For kAtomic and kBatch.
   std::vector<AtomicStep> steps;
+  // For kBatch (batch.h): the number of steps up to the end of each part, and the first as a call.
+  std::vector<size_t> part_ends;
+  std::shared_ptr<const Call> first_part;
   // For kTransaction: the keys in the order in which they were added, and what to do with them.
   std::vector<std::string> keys_in_order;
   Body body;
@@ -48,7 +53,18 @@ struct Operation {
 };
 
 struct Call {
-  enum class Kind { kGet, kScan, kInsert, kPut, kErase, kPing, kAtomic, kTransaction, kOther };
+  enum class Kind {
+    kGet,
+    kScan,
+    kInsert,
+    kPut,
+    kErase,
+    kPing,
+    kAtomic,
+    kBatch,
+    kTransaction,
+    kOther
+  };
 
   static Call of(Kind kind, Operation operation);
   static Call atomic(std::vector<AtomicStep> steps);
@@ -92,7 +108,7 @@ Result refusal_to_read();
 // Makes a call, and gives its result to the callback later, on the same thread.
 using MakeCall = std::function<void(Call, Timeout, Client::Callback)>;
 
-// Makes any call but a transaction (transactor.h). `done` runs on the library's thread.
+// Makes any call but a batch or a transaction. `done` runs on the library's thread.
 void make_call(Client& client, Call call, Timeout timeout, Client::Callback done);
 
 }  // namespace roamtree::gateway

@@ -307,6 +307,8 @@ Job plan(Words words, Context& context) {
     if (job.calls.empty()) return job;
     job.runs_alone =
         context.overlap == Overlap::kNone || (context.overlap == Overlap::kReads && job.is_write());
+    job.may_join =
+        job.runs_alone && job.calls.size() == 1 && !job.needs_expiry && !fails_by_closing;
     return job;
   } catch (const Rejection& rejection) {
     const std::string error = reply::error(rejection.what());

@@ -15,7 +15,8 @@ using testing::IsEmpty;
 using testing::MatchesRegex;
 using testing::StartsWith;
 
-// Plays the client and the cluster. A scan goes by the key that it starts from.
+// Plays the client and the cluster. A scan goes by the key that it starts from, and a batch by that
+// of its first part.
 class ConversationTest : public testing::Test {
  protected:
   void send(std::string_view lines) {
@@ -55,13 +56,18 @@ class ConversationTest : public testing::Test {
     std::string key;
   };
   std::vector<Running> calls;
+  // Of the latest call.
+  size_t parts = 0;
   int places = 0;
   SharedState shared_state{{}, Random(1)};
   Conversation conversation{
       shared_state,
       1,
       [this](Ticket ticket, const Call& call) {
-        calls.push_back({ticket, call.key + call.scan.from});
+        const bool is_batch = call.kind == Call::Kind::kBatch;
+        const Call& first = is_batch ? *call.operation->first_part : call;
+        parts = is_batch ? call.operation->part_ends.size() : 1;
+        calls.push_back({ticket, first.key + first.scan.from});
       },
       {.take = [this](Ticket, const Call&) { places++; }, .give_up = [this](Ticket) { places--; }}};
 };
@@ -203,6 +209,30 @@ TEST_F(ConversationTest, ByDefaultAPipelinesReadsAreMadeInOrderAsInRedis) {
   EXPECT_THAT(running(), ElementsAre("ready"));
   answer("ready");
   EXPECT_THAT(running(), ElementsAre("data"));
+}
+
+TEST_F(ConversationTest, ABatchGivesEachOfItsPartsItsOwnReply) {
+  send("GET a\nSET b 1\nDEL c\nGET b\nINCR d\nSET b 2\n");
+  EXPECT_EQ(parts, 5);
+  answer("a", {.rows = {{"b", "1"}, {"d", "8"}}, .row_steps = {5, 6}, .count = 5});
+  EXPECT_EQ(replies(), "$-1\r\n+OK\r\n:0\r\n$1\r\n1\r\n:8\r\n");
+  answer("b");
+  EXPECT_EQ(shared_state.rows.used, 0);
+}
+
+TEST_F(ConversationTest, OfABatchInDoubtOnlyTheWritesThatWereTriedAreUnknown) {
+  send("GET a\nSET b 1\nSET c 1\n");
+  answer("a", {.outcome = Outcome::kUnknown, .message = "Who knows.", .count = 2});
+  EXPECT_THAT(replies(), MatchesRegex("-REFUSED [^\r]*\r\n-UNKNOWN [^\r]*\r\n-REFUSED [^\r]*\r\n"));
+  EXPECT_TRUE(conversation.is_over());
+}
+
+TEST_F(ConversationTest, AStopRefusesOnlyThePartsOfABatchThatDoNotRun) {
+  send("SET a 1\nSET b 1\nSET c 1\n");
+  conversation.wind_down("it stops");
+  answer("a", {.count = 2});
+  EXPECT_EQ(replies(), "+OK\r\n+OK\r\n-REFUSED Not run, because it stops.\r\n");
+  EXPECT_THAT(running(), IsEmpty());
 }
 
 TEST_F(ConversationTest, ReadsOverlapButAWriteRunsAlone) {

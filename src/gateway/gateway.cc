@@ -64,6 +64,7 @@ Gateway::Gateway(Settings settings, ClientOptions cluster)
                  }),
       transactor_(clock_, shared_state_.settings.prefixes.get(),
                   std::bind_front(&Gateway::make_part, this)),
+      batches_(clock_, std::bind_front(&Gateway::make_part, this)),
       client_(std::move(cluster)) {}
 
 std::optional<std::string> Gateway::listen() {
@@ -269,6 +270,9 @@ void Gateway::start(Origin origin, Call call, Timeout timeout) {
   if (call.kind == Call::Kind::kTransaction) {
     return transactor_.start(std::move(call), connections_.at(origin.connection)->owner(),
                              timeout.value_or(call_timeout_), done);
+  }
+  if (call.kind == Call::Kind::kBatch) {
+    return batches_.start(std::move(call), timeout.value_or(call_timeout_), done);
   }
   if (call.kind == Call::Kind::kPing) timeout = ping_timeout();
   make_call(client_, std::move(call), timeout, done);

@@ -30,6 +30,7 @@
 #include <utility>
 #include <vector>
 
+#include "gateway/batch_runner.h"
 #include "gateway/connection.h"
 #include "gateway/login_queue.h"
 #include "gateway/sequencer.h"
@@ -151,6 +152,7 @@ class Gateway {
   const Duration call_timeout_;
   Sequencer sequencer_;
   Transactor transactor_;
+  BatchRunner batches_;
   // The client is declared last, so that its callbacks have stopped before the other members are
   // destroyed.
   Client client_;

@@ -53,6 +53,8 @@ struct Job {
   std::string reply;
   // Whether the job waits for the jobs before it, and those after it wait for it.
   bool runs_alone = false;
+  // Whether it may be a part of a batch (batch.h), if its call can be.
+  bool may_join = false;
   // Whether an error must end the connection instead, since the client might take it for an answer.
   bool fails_by_closing = false;
 

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/prefixes.h"
+#include "gateway/batch.h"
 #include "gateway/resp.h"
 
 namespace roamtree::gateway {
@@ -15,6 +16,8 @@ namespace {
 // Enough to have kMaxRows in flight. Further commands wait in the socket, which slows their sender.
 constexpr size_t kMaxJobs = kMaxRows;
 constexpr size_t kMaxBytes = 1 << 20;
+// A pipeline whose conditions mostly fail then takes at most a quarter more writes for its batches.
+constexpr size_t kJobsAfterFailedBatch = 8;
 
 const Result* find(std::span<const Result> results, Outcome outcome) {
   const auto found = std::ranges::find(results, outcome, &Result::outcome);
@@ -91,7 +94,7 @@ void Pipeline::start_ready(const StartCall& start) {
     entry.results.reserve(entry.job.calls.size());
     const uint64_t job = first_job_ + started_;
     if (entry.job.is_write() && entry.job.calls.size() > kMaxRows) take_places(job);
-    start_wave(job, start);
+    if (!start_batch(job, start)) start_wave(job, start);
   }
   first_fresh_job_ = first_job_ + entries_.size();
   has_just_replied_ = false;
@@ -123,6 +126,51 @@ void Pipeline::give_up_places(uint64_t job) {
   for (size_t index = entry.job.calls.size(); index > entry.results.size(); index--) {
     places_.give_up({job, index - 1});
   }
+}
+
+bool Pipeline::start_batch(uint64_t job, const StartCall& start) {
+  if (jobs_before_next_batch_ > 0) {
+    jobs_before_next_batch_--;
+    return false;
+  }
+  Entry& first = entries_.at(job - first_job_);
+  if (started_ + 1 == entries_.size() || first.has_places || budget_.is_spent()) return false;
+  BatchBuilder builder;
+  for (const Entry& entry : entries_ | std::views::drop(started_) | std::views::take(most_parts_)) {
+    if (!entry.job.may_join || !builder.add(entry.job.calls.front())) break;
+  }
+  if (builder.parts() < 2) return false;
+  Call call = std::move(builder).build();
+  batch_ = call.operation;
+  budget_.used += batch_->rows - std::exchange(first.budget_rows, batch_->rows);
+  start({job, 0}, std::move(call));
+  return true;
+}
+
+bool Pipeline::complete_batch(uint64_t job, Result result) {
+  const std::shared_ptr<const Operation> batch = std::exchange(batch_, nullptr);
+  const size_t covered = std::max<size_t>(result.count, 1);
+  if (covered == batch->part_ends.size()) {
+    most_parts_ = std::clamp(2 * covered, most_parts_, kMaxSteps);
+  } else {
+    most_parts_ = 2 * covered;
+    jobs_before_next_batch_ = covered < kJobsAfterFailedBatch ? kJobsAfterFailedBatch : 0;
+  }
+  const auto parts = entries_ | std::views::drop(job - first_job_) | std::views::take(covered);
+  for (const Entry& joined : parts | std::views::drop(1)) {
+    started_++;
+    running_++;
+    rows_ += joined.rows;
+  }
+  if (result.count == 0) {
+    parts.front().results.push_back(std::move(result));
+  } else {
+    BatchResults results(*batch, result);
+    for (Entry& part : parts) part.results.push_back(results.next(part.job.calls.front()));
+  }
+  for (size_t part = 0; part < covered; part++) finish(job + part);
+  if (const auto reason = std::exchange(refusal_behind_batch_, {})) refuse_waiting(*reason);
+  return std::ranges::any_of(parts, &Entry::is_refused);
 }
 
 void Pipeline::start_wave(uint64_t job, const StartCall& start) {
@@ -173,6 +221,7 @@ bool Pipeline::is_busy(const KeyRange& range) const {
 }
 
 bool Pipeline::complete(Ticket ticket, Result result, const StartCall& start) {
+  if (batch_) return complete_batch(ticket.job, std::move(result));
   Entry& entry = entries_.at(ticket.job - first_job_);
   entry.results.at(ticket.call) = std::move(result);
   if (--entry.results_missing > 0) return false;
@@ -205,6 +254,11 @@ void Pipeline::finish(uint64_t job) {
 }
 
 void Pipeline::refuse_waiting(std::string_view reason) {
+  // The parts of a batch may yet run, and no job behind them starts before it has ended.
+  if (batch_) {
+    refusal_behind_batch_ = reason;
+    return;
+  }
   if (started_ < entries_.size()) give_up_places(first_job_ + started_);
   for (Entry& entry : entries_ | std::views::drop(started_)) {
     if (entry.job.calls.empty()) continue;

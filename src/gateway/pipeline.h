@@ -3,6 +3,8 @@
 //
 // - Jobs start in order, and replies leave in order.
 // - Two running jobs never touch the same key, and no job overlaps one that runs alone.
+// - Such jobs may be *joined* to the one before them, in a batch (batch.h). They count as started
+//   only once its result has covered them.
 // - No job starts after a write has ended in "unknown", since that write might yet come after it.
 // - A job that fails by closing gets no reply, nor does any behind it. So no write starts behind it
 //   until its reply has left, or a client that sends unanswered commands again would write twice.
@@ -20,6 +22,8 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -100,6 +104,10 @@ class Pipeline {
   void take_places(uint64_t job);
   // Those of the calls that have not been made.
   void give_up_places(uint64_t job);
+  // Returns false if no job can be joined to this one.
+  bool start_batch(uint64_t job, const StartCall& start);
+  // As `complete`.
+  bool complete_batch(uint64_t job, Result result);
   void start_wave(uint64_t job, const StartCall& start);
   // Returns whether the job may go on.
   bool end_wave(Entry& entry);
@@ -117,6 +125,13 @@ class Pipeline {
   size_t bytes_ = 0;
   // The rows that the started entries hold, or may come to.
   size_t rows_ = 0;
+
+  // The batch that is running, if any, and the reason to refuse the parts that it does not cover.
+  std::shared_ptr<const Operation> batch_;
+  std::optional<std::string> refusal_behind_batch_;
+  // A batch that is cut short has wasted work. So the next is smaller, and comes after some jobs.
+  size_t most_parts_ = kMaxSteps;
+  size_t jobs_before_next_batch_ = 0;
 
   size_t running_ = 0;
   bool one_runs_alone_ = false;

@@ -58,10 +58,10 @@ struct Settings {
   // The prefixes to which they are limited, or null. No flag sets this either.
   std::shared_ptr<const Prefixes> prefixes;
 
-  // The default for new connections, each of which may choose for itself. In one run, kReads made
-  // a connection's pipelined GETs ten times as fast, and kAll its SETs forty times. Both are off,
-  // since they give up an order that users of Redis rely on. Choose them where a pipeline's
-  // commands are unrelated. See journal/pipelined-reads-out-of-order.md and journal/gateway.md.
+  // The default for new connections, each of which may choose for itself. The other two spare a
+  // pipeline the cost of its batches, and overlap what no batch can hold. They are off, since they
+  // give up an order that users of Redis rely on. Choose them where a pipeline's commands are
+  // unrelated. See journal/pipelines-as-batches.md for the gain.
   Overlap overlap = Overlap::kNone;
   CursorSettings cursors;
 

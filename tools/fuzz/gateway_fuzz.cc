@@ -41,6 +41,12 @@ constexpr auto kWords = std::to_array<const char*>({"0",
                                                     "all",
                                                     "none",
                                                     "multi",
+                                                    "span",
+                                                    "with",
+                                                    "put",
+                                                    "add",
+                                                    "keepttl",
+                                                    "return redis.call('incr', KEYS[1])",
                                                     "exec",
                                                     "[^a-c]*?\\",
                                                     "18446744073709551615",
@@ -96,12 +102,12 @@ void skip_reply(std::string_view& output) {
   if (mark == '$' && rest != "-1") {
     RT_CHECK(output.substr(std::stoul(rest)).starts_with("\r\n"));
     output.remove_prefix(std::stoul(rest) + 2);
-  } else if (mark == '*' || mark == '%') {
+  } else if ((mark == '*' && rest != "-1") || mark == '%') {
     for (size_t left = std::stoul(rest) * (mark == '%' ? 2 : 1); left > 0; left--) {
       skip_reply(output);
     }
   } else {
-    RT_CHECK(std::string_view("+-:_$").find(mark) != output.npos);
+    RT_CHECK(std::string_view("+-:_$*").find(mark) != output.npos);
   }
 }
 
@@ -109,6 +115,17 @@ Result make_result(const Call& call, Random& random) {
   Result result{.outcome = static_cast<Outcome>(random.below(random.chance(0.1) ? 5 : 2))};
   if (random.chance(0.5)) result.value = call.key;
   if (call.kind == Call::Kind::kScan) result.rows.push_back({call.scan.from + "a", "value"});
+  // That of RT.WATCH is its reply, and WATCH's row has a token.
+  if (call.kind == Call::Kind::kOther) result.value = reply::ok();
+  if (call.kind == Call::Kind::kOther && random.chance(0.9)) result.rows.push_back({"k", "token"});
+  if (call.kind == Call::Kind::kBatch && (result.ok() || result.outcome == Outcome::kUnknown)) {
+    result.count = random.below(call.operation->part_ends.size() + 1);
+  }
+  if (call.kind == Call::Kind::kTransaction) {
+    View view;
+    for (const std::string& key : call.operation->keys_in_order) view.load(key, {result.value});
+    result.value = view.run(call.operation->body);
+  }
   return result;
 }
 

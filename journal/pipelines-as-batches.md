@@ -1,0 +1,47 @@
+# Pipelines as batches
+
+**Decision.** Consecutive commands of a pipeline become the steps of one `atomic`, and each gets its own result from that.
+If a step fails, the commands before it are run, and the rest wait again. A batch stops short of a second write to one key,
+and of a key that another batch of the gateway contends for. A pipeline of `SET`s is about 30 times as fast as before, and one of `GET`s 7 to 16 times.
+**The aim of a third of Redis's rate is missed:** `SET` has a fifth to a third, and `GET` a twentieth to an eighth.
+
+## The problem
+
+By default a connection ran one command at a time, so a pipeline gained nothing, and was 100 times slower than Redis's. Overlapping its commands lets others see them out of order.
+
+## The options
+
+| Option | Why not |
+|---|---|
+| Run the pipeline as [a transaction](gateway-transactions.md) | It takes a read before the write, and any writer of a key that it has read makes it start again |
+| Read all the keys twice, and compare | A value that changes and changes back passes, and three keys can then be seen in no order that ever held |
+| Let a batch write a key twice | A watch would be shown only the last value |
+| Retry a failed batch from the pipeline | That write would follow no reply, and could overtake a sale ([D27](D27-a-write-that-began-late.md)) |
+| Go on until every part has run | A hundred failing `NX`s would hold their keys, and their client's replies, for two hundred writes |
+
+## Figures
+
+Thousands of commands a second, from `redis-benchmark -P 100 -t set,get -r KEYS`: the least and the most of three alternating runs.
+Three servers, the gateways, Redis 7.0 with `appendfsync always` and the client shared eight cores of a machine that was otherwise busy.
+
+| Keys | Connections | | 0.8.0 | Batches | `--overlap all` | Redis |
+|---|---|---|---|---|---|---|
+| 300,000 | 1 | `SET` | 1.0 | 26–32 | 34–38 | 116–188 |
+| | | `GET` | 3.3–4.4 | 28–32 | 71–80 | 450–649 |
+| | 20 | `SET` | 7.7–8.4 | 92–104 | 148–150 | 326–427 |
+| | | `GET` | 17–18 | 140–158 | 264–298 | 765–899 |
+| 5,000 | 1 | `SET` | 0.9–1.1 | 36–40 | 24–30 | 109–154 |
+| | | `GET` | 3.5–4.3 | 62–69 | 44–51 | 543–685 |
+| | 20 | `SET` | 7.7–8.9 | 40–49 | 124–129 | 344–480 |
+| | | `GET` | 19 | 484–577 | 277–411 | 1,342–1,905 |
+
+## What stands in the way
+
+On one connection a batch of 100 takes 3 ms on 300,000 keys, whether it reads or writes. The likely cause is that an `atomic` across groups is three logged writes even if it only reads; that was not profiled.
+Overlapping everything is itself only a seventh of Redis's rate for `GET`. So the aim needs a read of several keys at one instant that is not logged, and a cheaper commit across groups.
+
+## Costs
+
+- A batch is served only if all its keys are, and all its writes are in doubt together.
+- Batches of different gateways that share a hot key contend as writes across groups do. That was not measured.
+- The first batch after a silence is like a single write to [D36](D36-a-close-that-is-lost-again.md): no reply comes between its commands that could draw a reset.
