@@ -26,6 +26,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [gateway](gateway.md) | The Redis protocol: order in a pipeline, "unknown", and cursors |
 | [rounds-on-a-hot-key](rounds-on-a-hot-key.md) | Which of a gateway's writes to one key keep their order, so that it has no queue |
 | [gateway-transactions](gateway-transactions.md) | `MULTI`, `WATCH` and scripts as optimistic commits |
+| [P4](P4-a-greedy-client-of-a-gateway.md) | A window for large reads, so that one client gets no other refused |
 | [pipelines-as-batches](pipelines-as-batches.md) | A pipeline's commands as the steps of one `atomic` |
 | [lua-scripts](lua-scripts.md) | A new, bounded interpreter for each run |
 | [scan-cursors](scan-cursors.md) | Why a cursor is a random number that one gateway remembers |

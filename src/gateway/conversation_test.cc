@@ -394,6 +394,7 @@ TEST_F(ConversationTest, AClientThatDoesNotReadIsNoLongerListenedTo) {
 }
 
 TEST_F(ConversationTest, ASlowClusterStopsTheInputAndBoundsTheRowsInFlight) {
+  shared_state.rows.window = shared_state.rows.limit;
   let_reads_overlap();
   for (int sent = 0; conversation.wants_input(); sent++) {
     ASSERT_LT(sent, 2000);

@@ -266,7 +266,12 @@ void Gateway::note_departure(Connection& connection) {
 }
 
 void Gateway::start(Origin origin, Call call, Timeout timeout) {
-  const auto done = [this, origin](Result result) { hand_back({origin, std::move(result)}); };
+  // A watch waits, and an operation on a range may be of any length.
+  const Instant started_at = call.kind == Call::Kind::kOther ? kNever : clock_.now();
+  const auto done = [this, origin, started_at, rows = call.rows(),
+                     is_write = call.is_write()](Result result) {
+    hand_back({origin, std::move(result), nullptr, started_at, rows, is_write});
+  };
   if (call.kind == Call::Kind::kTransaction) {
     return transactor_.start(std::move(call), connections_.at(origin.connection)->owner(),
                              timeout.value_or(call_timeout_), done);
@@ -299,11 +304,12 @@ void Gateway::take_completions() {
   std::vector<Completion> completions = std::exchange(completions_, {});
   lock.unlock();
   const Instant now = clock_.now();
-  for (auto& [origin, result, then] : completions) {
+  for (auto& [origin, result, then, started_at, rows, is_write] : completions) {
     if (then) {
       then(std::move(result));
       continue;
     }
+    if (started_at != kNever) shared_state_.rows.note_answer(rows, is_write, started_at, now);
     if (!sequencer_.note_result(origin, result)) continue;
     const uint64_t id = origin.connection;
     Connection& connection = *connections_.at(id);

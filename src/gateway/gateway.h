@@ -74,6 +74,10 @@ class Gateway {
     Result result;
     // If set, this takes the result, which is then for a part of a call.
     Client::Callback then;
+    // Of the call. It is kNever if that says nothing of the cluster's speed.
+    Instant started_at = kNever;
+    size_t rows = 0;
+    bool is_write = false;
   };
 
   Duration ping_timeout() const;

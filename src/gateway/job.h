@@ -9,6 +9,7 @@
 
 #include "base/keys.h"
 #include "gateway/call.h"
+#include "gateway/row_budget.h"
 
 namespace roamtree::gateway {
 
@@ -17,14 +18,6 @@ inline constexpr size_t kMaxRows = 1024;
 // That many of the longest keys and values. A reply is sent whole or not at all, since some clients
 // carry half of one over to their next connection, so it must fit in memory.
 inline constexpr size_t kMaxReplyBytes = kMaxRows * (kMaxKeyBytes + kMaxValueBytes);
-
-// Bounds the rows that the running jobs of all connections may hold or return.
-struct RowBudget {
-  size_t limit = 0;
-  size_t used = 0;
-
-  bool is_spent() const { return used >= limit; }
-};
 
 // Names one call of one of a connection's jobs.
 struct Ticket {

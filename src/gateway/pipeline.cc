@@ -89,7 +89,7 @@ void Pipeline::start_ready(const StartCall& start) {
     one_runs_alone_ = entry.job.runs_alone;
     rows_ += entry.rows;
     entry.budget_rows = entry.is_awaited && budget_.is_spent() ? 0 : entry.rows;
-    budget_.used += entry.budget_rows;
+    budget_.take(entry.budget_rows);
     for (const KeyRange& range : entry.ranges) busy_.emplace(range.low, range.high);
     entry.results.reserve(entry.job.calls.size());
     const uint64_t job = first_job_ + started_;
@@ -142,7 +142,8 @@ bool Pipeline::start_batch(uint64_t job, const StartCall& start) {
   if (builder.parts() < 2) return false;
   Call call = std::move(builder).build();
   batch_ = call.operation;
-  budget_.used += batch_->rows - std::exchange(first.budget_rows, batch_->rows);
+  budget_.give_back(std::exchange(first.budget_rows, batch_->rows));
+  budget_.take(batch_->rows);
   start({job, 0}, std::move(call));
   return true;
 }
@@ -239,7 +240,7 @@ void Pipeline::finish(uint64_t job) {
   entry.is_finished = true;
   bytes_ -= std::exchange(entry.value_bytes, 0);
   running_--;
-  budget_.used -= entry.budget_rows;
+  budget_.give_back(entry.budget_rows);
   for (const KeyRange& range : entry.ranges) busy_.erase(range.low);
   const std::vector<Result> results = std::move(entry.results);
   if (!discards_replies_) entry.job.reply = reply_to(entry.job, results);
