@@ -19,6 +19,7 @@ from typing import Any
 
 import roamtree
 from record import KEYS, append, hot_spot, key_at, key_of, now, request_id
+from shop_gateway import OPERATIONS, answer_at_gateway, has_operations
 
 Line = dict[str, Any]
 NAME, EPOCH = sys.argv[1], int(sys.argv[2])
@@ -96,15 +97,22 @@ def answer(client: roamtree.Client, call: Line, **options: Any) -> Line:
     return {}
 
 
-def attempt(client: roamtree.Client, call: Line, timeout: float, **options: Any) -> bool:
-    """Records one call, and returns whether it was answered. A write is also recorded before it is sent."""
+def attempt(client: roamtree.Client | None, call: Line, timeout: float, **options: Any) -> bool:
+    """Records one call, and returns whether it was answered. A write is also recorded before it is sent.
+
+    With no client, it goes through the gateway.
+    """
     line = call | {"note": f"{NAME} {next(serials)} {timeout}", "start": now() * 1000}
     if options:
         line["request_id"] = str(options["request_id"])
     if call["op"] not in ("get", "scan", "count"):
         append(NAME + ".history", json.dumps(line | {"outcome": "unknown"}) + "\n")
     try:
-        line |= {"outcome": "done"} | answer(client, call, timeout=timeout, **options)
+        line |= {"outcome": "done"} | (
+            answer(client, call, timeout=timeout, **options)
+            if client
+            else answer_at_gateway(call, **options)
+        )
     except roamtree.Error as error:
         line["outcome"] = next(word for kind, word in FAILURES.items() if isinstance(error, kind))
         if entry := getattr(error, "entry", None):
@@ -127,6 +135,11 @@ class Sale:
         self.halls = [place + "seat/" for place in self.places[:2]]
         self.orders, self.sold = self.places[2] + "order/", self.places[3] + "sold"
         self.accounts = [place + "account" for place in self.places]
+        self.has_gateway = has_operations()
+
+    def client_for(self, call: Line) -> roamtree.Client | None:
+        takes_gateway = self.has_gateway and call["op"] in OPERATIONS and random.random() < 0.4
+        return None if takes_gateway else random.choice(self.clients)
 
     def place(self, i: int) -> str:
         while key_of(key_at(i)) != key_at(i):  # Among long keys, a short one would be out of order.
@@ -151,7 +164,8 @@ class Sale:
     def transfer(self) -> Line:
         """The accounts start absent, so their sum is always zero."""
         (payer, *payees), amount = random.sample(self.accounts, 3), random.randint(1, 40)
-        steps = [{"op": "add", "key": payer, "delta": -2 * amount, "min": -100}]
+        steps = [{"op": "add", "key": payer, "delta": -2 * amount}]
+        steps[0] |= random.choice([{}, {"min": -100}, {"min": -100}])
         steps += [{"op": "add", "key": payee, "delta": amount} for payee in payees]
         return {"op": "atomic", "steps": random.sample(steps, 3)}
 
@@ -182,11 +196,11 @@ class Sale:
             time.sleep(0.02)
             call = self.any_call()
             if call["op"] in ("get", "scan", "count") or random.random() < 0.4:
-                attempt(random.choice(self.clients), call, 3)
+                attempt(self.client_for(call), call, 3)
                 continue
             name, timeout = request_id(), short_deadline() if random.random() < 0.2 else 3
             for _ in range(8):  # Until it is answered, and sometimes again, through any client.
-                is_answered = attempt(random.choice(self.clients), call, timeout, request_id=name)
+                is_answered = attempt(self.client_for(call), call, timeout, request_id=name)
                 if is_answered and random.random() < 0.7:
                     break
                 timeout = 3
