@@ -21,7 +21,8 @@ Call Call::of(Kind kind, Operation operation) {
 }
 
 Call Call::atomic(std::vector<AtomicStep> steps) {
-  Operation operation{.rows = steps.size(), .steps = std::move(steps)};
+  Operation operation{.steps = std::move(steps)};
+  operation.rows = operation.steps.size();
   operation.add_keys_of(operation.steps);
   return of(Kind::kAtomic, std::move(operation));
 }
