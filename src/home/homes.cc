@@ -8,7 +8,6 @@
 #include "base/probes.h"
 #include "home/eras.h"
 #include "home/move/retiring.h"
-#include "home/older_homes.h"
 #include "home/stream/stream_memory.h"
 #include "home/stream/stream_reading.h"
 #include "walk/flat_calls.h"
@@ -134,7 +133,6 @@ Instant Homes::turn() {
     tell_time_at_ = now + kTellTimeInterval;
     trim_streams(replicas_, settings_.max_stream_bytes);
     transport_.set_groups_offset(median_offset_ms(replicas_, transport_.self(), clock_.steady()));
-    transport_.hide_clock(may_mislead_older_homes(replicas_, transport_, clock_.steady()));
   }
   wait_budget_->retry_until = now + settings_.max_retry_time;
   Instant wake = election_queue_.retry([this](pb::Continuation& waiting) {
@@ -256,8 +254,8 @@ void Homes::pass_to_walker(const net::CallSection& section) {
 
 Arrival Homes::describe_arrival(const pb::Continuation& continuation) {
   if (arriving_ == nullptr) return {.at = clock_.now()};
-  return {arrived_at_, witnessed_flush(walk::last_hop(continuation), GroupId{continuation.group()}),
-          lookahead_.find(continuation)};
+  return {arrived_at_,
+          witnessed_flush(walk::last_hop(continuation), GroupId{continuation.group()})};
 }
 
 uint64_t Homes::witnessed_flush(PeerId sender, GroupId group) const {
