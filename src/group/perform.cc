@@ -46,7 +46,7 @@ bool perform(const LoggedWrite& write, uint64_t now_ms, FeatureLevel level, tree
     return true;
   }
 
-  tree::Splice change{.index = target.leaf.lower_bound(write.key)};
+  tree::Splice change{.index = target.leaf.lower_bound(write.key, write.index_hint)};
   std::optional<tree::Row> row = target.leaf.row_at(change.index, write.key);
   change.removes = row.has_value();
   const bool has_expired = row && tree::has_expired(row->expiry, now_ms);
