@@ -17,6 +17,7 @@ Read [the architecture](../docs/architecture.md) first. Then [tree-and-branches]
 | [copied-clients](copied-clients.md) | Clients that are forked, or cloned with their machine |
 | [abandoned-writes](abandoned-writes.md) | Cancelling a write that was given up, so that it cannot undo a later one |
 | [atomic-writes](atomic-writes.md) | Several keys at one instant: the deciding home coordinates, and no abort is logged |
+| [contended-purchases](contended-purchases.md) | Writes that share hot keys: waiting in order, and one attempt for many requests. Modelled, and not yet built |
 | [travelling-operations](travelling-operations.md) | `claim`, `take` and `delete-range` as chains of ordinary writes |
 | [several-keys-interfaces](several-keys-interfaces.md) | The new operations in the command, C and Python, and what each costs there |
 | [marks](marks.md) | One instant of the whole index, with no clock and no pause |
