@@ -8,7 +8,7 @@ A fence holds the standby's era, so a rescue of the standby stops every earlier 
 
 ## The problem
 
-[Three losses were known](attempts-to-break-the-stream.md), and the manual only warned of two. A restarted `restore --follow --replace` erased all that had been written since a takeover. A standby erased its copy of the writes that a rescue had lost. A group that came out of a rescue could lack the fence.
+[Three losses were known](measurements/attempts-to-break-the-stream.md), and the manual only warned of two. A restarted `restore --follow --replace` erased all that had been written since a takeover. A standby erased its copy of the writes that a rescue had lost. A group that came out of a rescue could lack the fence.
 There was a fourth: plain `--follow` brought the old rows back, if the range had become empty since the takeover.
 
 ## The options

@@ -36,12 +36,12 @@ The time ran away by 5 s an entry, and most seeds of `InAnUpgrade/ClockStorm` st
 So after a reboot it tells 0.4.0 that it is still starting, until it has heard every fellow member and is within a second of them. That is what 0.4.0 allows a step of its own clock. Release 0.5.0 has no such flag.
 
 **Two reboots before the first anchors.** Nothing then says what the clocks were. Counting that as an outage would be safe, but 0.4.0 does not log the time of an idle group, and has logged nothing that lets synchronised clocks vouch.
-Every upgrade with all machines off, and every old directory, would get back holds that had ended long ago. So those clocks were believed, as 0.4.0 would have believed them, [until 0.8.0](T7-holds-in-an-upgrade-and-after-a-load.md).
+Every upgrade with all machines off, and every old directory, would get back holds that had ended long ago. So those clocks were believed, as 0.4.0 would have believed them, [until 0.8.0](bugs/T7-holds-in-an-upgrade-and-after-a-load.md).
 
 ## Tests
 
 `TimeInAnUpgrade.*` and `TimeInAnUpgradeOfMany.*` have the three old stories again, with their assertions against an early end, and the two schedules above. The 80 storms below level 4 now have reboots.
 `test_one_reboot_into_the_new_program_ends_no_hold` runs beside the real 0.4.0, and reboots the home or a follower. Its first version passed without the fix: with all three members up, 0.4.0 logs the lead of the right clock, and so protects the hold itself. That member is now away.
 
-Two stories allowed more lateness than they had, until [that was mended](late-holds-with-right-clocks.md). `NorDoesAMachineThatWasPausedDuringAReboot` allows the 15 s that only one clock measured, as level 4 does: ending on time there was the bug.
+Two stories allowed more lateness than they had, until [that was mended](bugs/late-holds-with-right-clocks.md). `NorDoesAMachineThatWasPausedDuringAReboot` allows the 15 s that only one clock measured, as level 4 does: ending on time there was the bug.
 `AndRebootsInTurnAfterACorrection` allows 2 s, since a clock that is an hour behind cannot be lifted, and so the last reboot is an outage.

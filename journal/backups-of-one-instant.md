@@ -2,7 +2,7 @@
 
 **A backup is a list of sorted patches, in the order in which they were read, and a restore merges them.** The scan's answers are stored as they come. Changes are held in memory until their [mark](marks.md) is complete, so no label is ever stored.
 `backup --follow` writes one immutable file for each instant, and merges its own files into a new whole one now and then, at no cost to the cluster.
-A standby is fed those files with ordinary loads, and its group 0 records how far it has got. [A fence](attempts-to-break-the-stream.md) keeps earlier feeders out. That record gives the lag even when every feeder is dead.
+A standby is fed those files with ordinary loads, and its group 0 records how far it has got. [A fence](measurements/attempts-to-break-the-stream.md) keeps earlier feeders out. That record gives the lag even when every feeder is dead.
 On one machine a backup copies 8 million rows a second, with no effect on `onsale` that could be measured.
 The follower's folder must be in the standby's region, since a takeover reads it.
 

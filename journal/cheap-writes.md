@@ -71,7 +71,7 @@ Loads and versioned writes are still logged alone. A salvage names conflicts by 
 **The hint.** The home descends when it admits a write, to start any load and to see whether a hold is ending. It logs that leaf's ID, for 8 bytes. IDs are never reused, so a leaf with
 that ID which covers the key is the right one. Otherwise the replica descends. That did more than sorting or interleaving descents could, since it leaves none to overlap.
 
-**Retry records** were a B-tree for each session. They arrive in order and leave from the front, so they became an array. That was [undone](mirror-review.md), because a caller can choose another order.
+**Retry records** were a B-tree for each session. They arrive in order and leave from the front, so they became an array. That was [undone](measurements/mirror-review.md), because a caller can choose another order.
 
 ## What did not help
 

@@ -11,7 +11,7 @@ No format changes. What is left is mostly the checkpoint, which writes a scatter
 A tenth of `onsale` goes to keys that are in no cache. With 50 million keys on each server, release 0.8.0 bore about half of what it bore with 5 million.
 A call of `uniform` cost three servers 27 to 31 µs, against 7.6 when its leaves were in memory. The limit for the difference is about 1.3 µs.
 
-A miss read two pages, since it read [its block of fingerprints](fingerprints-outgrow-memory.md) again. It then copied the node a second time and validated every row.
+A miss read two pages, since it read [its block of fingerprints](bugs/fingerprints-outgrow-memory.md) again. It then copied the node a second time and validated every row.
 Beyond 512 misses in a turn, reads went to threads, which cost more. After each large commit LMDB was opened afresh, so the next one faulted in every page that it touched.
 
 ## Why rows need not be validated again

@@ -42,9 +42,9 @@ When a commit takes twice as long as usual ([`raft/hedge.h`](../src/raft/hedge.h
 
 ## Why `uniform` costs more than in the first version
 
-At 100,000 a second on twelve servers it [cost 20% more](one-machine-earlier.md#with-no-hot-keys-at-a-low-rate). One run each of `first-version` and of 8a7a191,
+At 100,000 a second on twelve servers it [cost 20% more](measurements/one-machine-earlier.md#with-no-hot-keys-at-a-low-rate). One run each of `first-version` and of 8a7a191,
 at a load average of 99: the same packets (0.88 and 0.89 out for each operation), but 0.35 wake-ups against 0.43, most of them the log's, and 35 µs against 38. A server with time to spare
-[shortens its pace](pacing.md), and so syncs more often; the median lookup took 1.7 ms, not 3.4. Holding the pace at 1 ms or more took another pair of runs from 0.51 wake-ups to 0.42, and from 43 µs to 39.
+[shortens its pace](replaced/pacing.md), and so syncs more often; the median lookup took 1.7 ms, not 3.4. Holding the pace at 1 ms or more took another pair of runs from 0.51 wake-ups to 0.42, and from 43 µs to 39.
 
 ## What is left
 

@@ -26,7 +26,7 @@ acknowledgements (so are those from before a follower's restart).
 
 **A vote that times out stays open** while the next pre-vote runs. Of two candidates that meet in one term, the one with
 the better log, or else the higher ID, tries again after a heartbeat. At first both did, after a random pause, and
-[slow servers stayed in step](bugs-found.md#two-slow-servers-split-the-vote-again-and-again).
+[slow servers stayed in step](bugs/bugs-found.md#two-slow-servers-split-the-vote-again-and-again).
 
 ## The lease
 

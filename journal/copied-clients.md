@@ -2,7 +2,7 @@
 
 **Decision.** A retry record is filed under its request's fingerprint as well as its number. A forked child builds a new engine at
 its first call, and never touches the one that it inherited. A client that has not run for a second draws a new peer ID, which
-is how the copies of a virtual machine come apart. It stands, and [copies whose clocks have not moved](L12-cloned-client-gets-anothers-value.md) are now told apart too.
+is how the copies of a virtual machine come apart. It stands, and [copies whose clocks have not moved](bugs/L12-cloned-client-gets-anothers-value.md) are now told apart too.
 
 ## The problem
 

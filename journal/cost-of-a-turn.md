@@ -4,7 +4,7 @@
 A turn polls its clients just before it reads them, and sends to replicas first. A relay finds a mirror's range through a flat index.
 Checksums clear the vector registers after them, and so nodes and the log can use the quick form too.
 Those are small gains in a flat profile. Near a fleet's ceiling it helped more that links take turns, and that a busy loop keeps its core.
-The larger gains were [a thread that sends](sending-thread.md) and [a bound that was met in error](a-busy-link-looks-clogged.md).
+The larger gains were [a thread that sends](sending-thread.md) and [a bound that was met in error](bugs/a-busy-link-looks-clogged.md).
 
 ## The budget
 
@@ -90,6 +90,6 @@ Frames had come to use xxHash's dispatching form, which [was known](node-format.
 ## One machine
 
 - **Idle,** a lookup takes 0.36 ms, and 72a7bf6's takes 0.30. The client writes a second packet, to its witness, and spends 41 µs more.
-- **Twenty clients** were measured on nineteen cores, to spare the one that takes the disk's interrupts. Those take about a sixth of it, and a client at 1.7M a second needs 60%. So each client was given a core, which was [taken back](bad-seconds-on-fleets.md). A comparison of the two ways was spoiled by its host.
+- **Twenty clients** were measured on nineteen cores, to spare the one that takes the disk's interrupts. Those take about a sixth of it, and a client at 1.7M a second needs 60%. So each client was given a core, which was [taken back](measurements/bad-seconds-on-fleets.md). A comparison of the two ways was spoiled by its host.
 - **At 1.7M** on twelve servers, each is over 90% busy, whether it serves 55,000 a second or 260,000. Each sends 17,000 packets a second, and its syncs take about a fifth of its core.
   The median was 2.7 / 4.2 ms under `route`, but the p99 was over a second. A gap of 1.5 ms without relays brought that to 30 ms, with a median of 6.3 / 8.5, on a noisier host.

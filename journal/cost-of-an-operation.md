@@ -1,7 +1,7 @@
 # The cost of an operation
 
 **Half of an operation's CPU is the kernel's, and is paid for each packet, wake-up and sync. The encoding is a tenth at most, so Protocol Buffers stay.**
-What changed: a scan's rows share one buffer, and a packet's messages are parsed one at a time. [TLS records that bypass OpenSSL](tls-records.md) were built and removed.
+What changed: a scan's rows share one buffer, and a packet's messages are parsed one at a time. [TLS records that bypass OpenSSL](replaced/tls-records.md) were built and removed.
 Optimisation at link time gained 2% and was dropped. With a profile it gained 7%, and produced a program that did not work.
 **The aim was half, and these changes alone come nowhere near it.** The rest lies in fewer packets, wake-ups and syncs.
 
@@ -58,7 +58,7 @@ Two builds ran side by side on the same cores, each with 6 servers and 40 sparse
 |---|---|---|---|
 | Link-time optimisation, with Protocol Buffers, jemalloc and xxHash linked statically | 14.1 → 13.6, 14.9 → 13.9 | 11.0 → 10.8, 11.7 → 11.3 | Dropped |
 | That, and guided by a profile of the same workload | Did not work | 10.0 → 8.6, 10.4 → 8.9 | Dropped |
-| TLS records | 16.3 → 14.3, 12.8 → 11.2 | 11.2 → 9.8, 10.2 → 9.8 | [Removed later](tls-records.md) |
+| TLS records | 16.3 → 14.3, 12.8 → 11.2 | 11.2 → 9.8, 10.2 → 9.8 | [Removed later](replaced/tls-records.md) |
 
 No commit holds the first two, which were only flags: `-flto -fno-plt`, and `-fprofile-use`.
 

@@ -41,14 +41,14 @@ Applying the log to a repaired tree is not quite the same as to the original:
 
 - An insert into a lost leaf would succeed where its caller had been told that it lost. Conditional writes to absent keys there are skipped. Plain puts are kept.
 - Writes under the `fetch` policy are conditional on a leaf's version, and the repair uses up versions, so nearly all of them would fail. So the home
-  now [judges the version itself](salvage-gives-wrong-rows.md), and logs none. Older programs name the entries that failed in the next write that they log.
+  now [judges the version itself](bugs/salvage-gives-wrong-rows.md), and logs none. Older programs name the entries that failed in the next write that they log.
 - A seal is refused if its slice has too many pages, and new inner nodes could tip that either way. No test has met it.
 
 ## Reading a damaged file
 
 The audit stops at the first flaw, and LMDB may not see such a file at all. So a third reader follows the tree as far as it leads, and then looks at every page that is neither reached nor free.
 The free list matters: free pages hold old versions of nodes, with good checksums. With each page of a test store zeroed in turn, no node was lost but those that lay in that page,
-except for two pages: the newer meta page, and the one with the checkpoint's record. Then the checkpoint before was used, until [that was mended](L18-rescue-needs-the-checkpoint-record.md).
+except for two pages: the newer meta page, and the one with the checkpoint's record. Then the checkpoint before was used, until [that was mended](bugs/L18-rescue-needs-the-checkpoint-record.md).
 
 ## Scrubbing
 
@@ -87,7 +87,7 @@ A review found six more defects. Each is a story in `Salvage.*` that failed firs
 - The empty replica's table of generations was not enough, since it had never heard from the lost servers. When one returned, it told the only voter that it was
   superseded, and the group stopped. A salvaged replica's generation now comes from its era, as its terms and versions do.
 - A lost server whose groups had all moved away deleted its replicas, even that of a group which had begun again with none of its keys. It also did so if the group
-  itself had left the directory, which was [fixed later](salvage-gives-wrong-rows.md).
+  itself had left the directory, which was [fixed later](bugs/salvage-gives-wrong-rows.md).
 - Rows filled from a copy that was behind lost acknowledged writes, and the command named no range.
 - After a power cut between the two steps of setting a replica aside, one slot held only entries. A rescue then made room by overwriting the other, which held the store.
 - A rescue set the sound replicas aside one in each survey. In a small group the others refilled each before the next, for ever. It now sets all aside at once.

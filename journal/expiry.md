@@ -21,7 +21,7 @@ branch is skipped, and its rows expire where they arrive. Three things take away
   the backlog. A load does the same with its own rows, so a restore revives nothing.
 - A read that meets a row 100 ms overdue waits, and that leaf goes first. Otherwise the first reads after an
   outage would see holds that ended an hour ago.
-- A write to a row that has ended by the home's own clock [waits for the group's time](bugs-found.md#starved-servers-showed-holds-too-long).
+- A write to a row that has ended by the home's own clock [waits for the group's time](bugs/bugs-found.md#starved-servers-showed-holds-too-long).
 - A lease ends just before its leaf's next expiry, so a dead holder delays none. The recall remains, for clocks
   that jump.
 
@@ -57,7 +57,7 @@ for lookups and writes, over the five seconds from the start of that second; "go
 | | In every leaf | 10.3 | 19/34 | 24/36 |
 
 So holds that lie together go well within 5 s, and these runs say nothing of p99: the noise is as large as the
-differences between versions. No round had an error or a wrong answer. [On a quiet machine](figures-of-0.2.0-on-one-machine.md#a-million-holds)
+differences between versions. No round had an error or a wrong answer. [On a quiet machine](measurements/figures-of-0.2.0-on-one-machine.md#a-million-holds)
 p99 was 8.4 ms at most, and scattered holds took 8.5 s.
 
 A profile of the second version, on 6 million keys, had 47% of the loops' time in erasing, and servers busy enough to lend slices. The

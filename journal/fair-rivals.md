@@ -1,6 +1,6 @@
 # Fair rivals, and two ratios out of reach
 
-[docs/policies.md](../docs/policies.md) has the results, and [fetch-or-ship.md](fetch-or-ship.md) the rules.
+[docs/policies.md](../docs/policies.md) has the results, and [fetch-or-ship.md](replaced/fetch-or-ship.md) the rules.
 
 The runs here are single ones of 3 to 5 s, on a quiet 32-core AMD EPYC virtual machine: 12 servers on 12 cores, 100 clients on 20,
 2 million keys and a round trip of 2 ms. An event opens in each run of `onsale`. They are of throw-away builds with a switch for each
@@ -8,7 +8,7 @@ design, just before d110d86 and at ea8d60e. Rates are in thousands a second, and
 
 ## Our own placement had weakened the rivals
 
-On the fleet, `route` and `repeat` failed at 750,000 a second where they had served a million before [carriers](carriers.md). A home called
+On the fleet, `route` and `repeat` failed at 750,000 a second where they had served a million before [carriers](replaced/carriers.md). A home called
 itself crowded whatever its callers' policy. So their hot slices were gathered on a few servers, which then put off lending, to wait for relays that those
 clients never use. Now only callers that would relay are counted (d110d86).
 
@@ -20,7 +20,7 @@ clients never use. Now only callers that would relay are counted (d110d86).
 
 So the earlier 0.99 times `route` was against a rival that we had lamed, and against the sound one `adaptive` **lost**. Two relays and eight
 carriers are a poor use of twelve servers. A home's packets are set by its callers and their pace, and it can bear those of a hundred.
-Relays now begin at 128 callers, which lies between that loss and [the win with 200](relays.md). Nothing between the two was measured,
+Relays now begin at 128 callers, which lies between that loss and [the win with 200](replaced/relays.md). Nothing between the two was measured,
 and where packets cost more than on loopback the best figure will be lower: `--relay-callers` sets it.
 
 **The benchmark was unfair too.** A run began at its full rate from idle, with the hot range on one server. `route` then failed on `browse` in its
@@ -48,7 +48,7 @@ whole kernel, with the disk's share, 22%. No policy touches the first. Relays ta
 parse and write each operation twice more. And a hot leaf is written about 25 times between one client's reads, so a copy always comes whole, at
 the price of the three shipped reads that it replaces.
 
-The choice pays on this workload only where packets are the limit, as with 400 clients on [separate machines](figures-of-0.2.0-on-a-fleet.md).
+The choice pays on this workload only where packets are the limit, as with 400 clients on [separate machines](measurements/figures-of-0.2.0-on-a-fleet.md).
 Relays answering from copies of their own were not built for this: with a hundred clients that would move the reads' work between servers, and not lessen it.
 
 ### More clients
@@ -62,7 +62,7 @@ From here on, **shared** is 20 cores of a Xeon whose other 12 ran builds and tes
 | 400 | 6 + 14 | p99 of 67 at 300, and 79 at 450 | 56 and **397** | 0.85 and 0.34 |
 
 The first two are short searches. Relays win them by sparing the clients' cores as well as the servers'. They lose the third, where a relay has half a core.
-[The confirmations](policies-earlier.md#confirmed-for-65-s), on 20 million keys, came to only 249 and 311. The clients' profile was flat, and we do not know why they were so much slower.
+[The confirmations](replaced/policies-earlier.md#confirmed-for-65-s), on 20 million keys, came to only 249 and 311. The clients' profile was flat, and we do not know why they were so much slower.
 
 ## `browse`: why not 3 times `route`
 
@@ -79,7 +79,7 @@ The first two are short searches. Relays win them by sparing the clients' cores 
 
 The last row is no design, since it gives stale answers, and the audit caught three. It is the bound: **with coherence all but free, these
 clients still cannot do 5,200.** What is left is making the call, copying its rows out, and the benchmark's own drawing and checking, and
-[that profile is flat](fetch-or-ship.md#the-cost-of-a-read-from-a-copy). The ratio therefore says how the cores were divided. With the same 12 servers on
+[that profile is flat](replaced/fetch-or-ship.md#the-cost-of-a-read-from-a-copy). The ratio therefore says how the cores were divided. With the same 12 servers on
 4 cores and the clients on 28, `route` failed at 700 with 240,000 errors, and `adaptive` served 5,000 with no error and a p99 of 69.
 
 Those are runs of 3 s. Over 65 s, on another such machine, the two served 1,500 and 3,040.
@@ -118,7 +118,7 @@ under the old rule, 1,550,000 with a factor of 2.5, and 620,000 with no dividing
 
 ## `shift`: copying lost to `route`
 
-A leaf that is often written is copied once four of a caller's reads share a check, which [paid](fetch-or-ship.md#copying-a-leaf-that-is-often-written) where the servers were the limit.
+A leaf that is often written is copied once four of a caller's reads share a check, which [paid](replaced/fetch-or-ship.md#copying-a-leaf-that-is-often-written) where the servers were the limit.
 On 12 + 8 the clients are, and `adaptive` had 0.51 of `route`'s capacity. In the phase of writes at 1,100, twice each (shared, d89ed91):
 
 | | Shipped | Server µs | Scans' p50 | Scans' p99 |

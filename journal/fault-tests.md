@@ -18,7 +18,7 @@ Every test ends the same way: the cluster heals, serves again, both histories pa
 **They can fail.** The hard case was run once with a lie: B came back with its old disk and
 `--trust-disk`, and A was wiped. The benchmark reported 20 wrong answers, the first a lost write.
 
-They found [two bugs](bugs-found.md), both outside what the simulator runs. They do not measure
+They found [two bugs](bugs/bugs-found.md), both outside what the simulator runs. They do not measure
 latency during a repair, and a kill loses no unsynced data: only the simulator cuts the power.
 
 ## Tests that were themselves wrong

@@ -4,7 +4,7 @@ A process [waits on purpose](../src/flow/batching.h) in two ways. A busy loop ta
 A link keeps the one gap that the planner publishes, which is zero while packets are cheap.
 Only a client that is short of cores stretches the gap, on its own links, by twice its machine's delay and up to 10 ms.
 A congested server marks reads and writes alike, after two turns of 10 ms, and a window keeps room for three times what it has out.
-This replaced [waits that each process priced for itself](batching.md), which commit 44c0591 has.
+This replaced [waits that each process priced for itself](replaced/batching.md), which commit 44c0591 has.
 
 ## The problem
 

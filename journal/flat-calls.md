@@ -8,7 +8,7 @@ At one shape the servers' cost fell from about 4.5 µs a call to 3.1, and the li
 
 ## The problem
 
-[On a fleet](where-the-time-goes.md) the loops of leaders and relays were full at 4.5M calls a second. The cost was spread over all that was done for each call: three encodings and decodings, twenty hash look-ups, and for a scan's answer 25 copies.
+[On a fleet](measurements/where-the-time-goes.md) the loops of leaders and relays were full at 4.5M calls a second. The cost was spread over all that was done for each call: three encodings and decodings, twenty hash look-ups, and for a scan's answer 25 copies.
 Two rounds of tuning had gained nothing. A prototype with flat operations, real TCP, AES-GCM and synced logs cost about a quarter as much, and is the limit here.
 
 ## The options

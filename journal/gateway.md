@@ -21,7 +21,7 @@ another, through a second gateway, pipelined `GET flag`, `GET data`, for 8 s. Th
 
 So overlapping writes breaks a common idiom one time in forty, and cannot be the default, though it is 33 times
 as fast on one connection. Overlapping reads can break it too, when the first read is held up by a retry,
-but here never did, and is nearly ten times as fast. It was the default, [until order was put first](pipelined-reads-out-of-order.md). Two reads of
+but here never did, and is nearly ten times as fast. It was the default, [until order was put first](bugs/pipelined-reads-out-of-order.md). Two reads of
 *one* key never overlap, or a pipeline could see a value and then an older one.
 
 Considered and not built: reading a run of keys twice and comparing, which is fooled by a seat that is

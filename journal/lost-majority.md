@@ -40,7 +40,7 @@ says that it adopted it. Otherwise the highest epoch of all wins, since that cop
 Keys that nobody holds start empty, and are reported. All routes are then written afresh, so group 0 needs no case of its own.
 
 At first a sealed key simply went to the highest epoch, and that [lost a healthy group's
-writes](bugs-found.md#a-rescue-believed-an-adoption-that-was-never-committed). To prefer the healthy group in every case
+writes](bugs/bugs-found.md#a-rescue-believed-an-adoption-that-was-never-committed). To prefer the healthy group in every case
 would be as wrong: while group 0 is down, sources keep their sealed rows long after the target has changed them.
 
 ## Evidence, and what remains

@@ -39,5 +39,5 @@ These do not shrink: a link's other buffers, and clients' sessions. Fingerprints
 ## Commits
 
 9864d36 divided the figure, and 8897013 let LMDB's buffers go. [The runs under the kernel's
-limit](one-machine-earlier.md#four-times-as-much-data-as-memory) show the problem, and then the result. Shares that
+limit](measurements/one-machine-earlier.md#four-times-as-much-data-as-memory) show the problem, and then the result. Shares that
 follow the heap were not built.

@@ -8,7 +8,7 @@ The price: without leases, every read takes at least one round trip.
 
 [The prices and the timing of checks have changed since](waiting-in-the-price.md).
 
-This overturns [fetch-or-ship](fetch-or-ship.md) and [shared-reads](shared-reads.md). The change is 4e2e492, whose parent has the old mechanisms. [docs/policies.md](../docs/policies.md) describes the result.
+This overturns [fetch-or-ship](replaced/fetch-or-ship.md) and [shared-reads](shared-reads.md). The change is 4e2e492, whose parent has the old mechanisms. [docs/policies.md](../docs/policies.md) describes the result.
 
 ## The problem
 
@@ -107,7 +107,7 @@ Each bug was planted, and seeds were run from 1 in batches of 48 until a batch b
 ## What went wrong
 
 - **Work that had never been done was priced in nanoseconds,** from an ordinary machine, beside costs that had been measured. On a quicker machine a mirror then never looked worth trying. Such work is now priced as a share of the process's own cost for a shipped read.
-- **A cost that is no longer paid is no longer measured,** so one slow sample could rule mirrors out for good. An old cost now counts as no more than the usual one. That has its own price: where a change really is 200 times dearer than usual, two clients fetched 120 leaves a second to find that out again, until [a cost was believed for longer](outside-check-3.md#the-choice-flapped).
+- **A cost that is no longer paid is no longer measured,** so one slow sample could rule mirrors out for good. An old cost now counts as no more than the usual one. That has its own price: where a change really is 200 times dearer than usual, two clients fetched 120 leaves a second to find that out again, until [a cost was believed for longer](measurements/outside-check-3.md#the-choice-flapped).
 - **Clients behind a relay were told the home's price for a read.** Whenever the home was short of time, 400 clients each began to fetch from it what their relays already held, and then gave it up. A relay now withholds
   such offers, and quotes its own price. On `onsale` at 2.5M that cut the clients' fetches to a fortieth, and the writes' p99 from 57 ms to 50.
 - **The test of `shift` could not stay in the simulator without costs,** where every measurement is a few ticks of the clock. It became `tools/simbench/choice_test.cc` (in 44c0591).

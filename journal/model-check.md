@@ -134,7 +134,7 @@ Most of those counts are from a version in which a leader with a lease let a sur
 
 ## Restart tokens, and a joiner that stands
 
-A process may now be killed and restart with its [token](H10-restart-waits-for-a-dead-server.md), also as a twin or after a rescue, and the operator may vouch for a current disk. A test of `EachRule` shows that each of these loses a write, or lets two servers lead:
+A process may now be killed and restart with its [token](bugs/H10-restart-waits-for-a-dead-server.md), also as a twin or after a rescue, and the operator may vouch for a current disk. A test of `EachRule` shows that each of these loses a write, or lets two servers lead:
 
 | Flaw | What is wrong |
 |---|---|
@@ -143,7 +143,7 @@ A process may now be killed and restart with its [token](H10-restart-waits-for-a
 | `TokenAfterUnsyncedAnswer` | The restart forgets a fence that was only in memory |
 | `TokenDespiteLaterClaim`, `NoClaimsInEntries` | A replaced machine comes back with its token, beside a witness that ignores or never learnt the replacement |
 | `StartOverBesideOldDisk` | A superseded replica takes its address back from the only good copy |
-| `LetAnyJoinerStand` | A joiner counts on a vote whose loss no survey would tell it of ([H25](H25-no-leader-after-two-failures-during-a-promotion.md)) |
+| `LetAnyJoinerStand` | A joiner counts on a vote whose loss no survey would tell it of ([H25](bugs/H25-no-leader-after-two-failures-during-a-promotion.md)) |
 
 One more limit is kept as a test that must find it: a right `--trust-disk` on a disk that hung while another member was replaced, whose earlier machine runs on.
 

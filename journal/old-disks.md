@@ -116,4 +116,4 @@ added again since, and be leaving a second time with the only good log. That is 
 ## Commits
 
 5e4ed2f built the rule, and 6edfa04 mended the bug above. b114fe7 and 575beae closed [two more
-ways](bugs-found.md#by-reading-copies-relays-lanes-and-recovery-against-the-promises) to the same end.
+ways](bugs/bugs-found.md#by-reading-copies-relays-lanes-and-recovery-against-the-promises) to the same end.

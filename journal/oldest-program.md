@@ -26,7 +26,7 @@ That trial also showed about 100 warnings a second, one for each packet. There i
 
 ## A wrong guess
 
-That refusing old programs would by itself end [the wait for a full disk](a-full-disk-holds-an-upgrade-back.md). Its story still applies from level 3 to 4: a server that cannot save the directory never used it, so its homes stayed behind.
+That refusing old programs would by itself end [the wait for a full disk](bugs/a-full-disk-holds-an-upgrade-back.md). Its story still applies from level 3 to 4: a server that cannot save the directory never used it, so its homes stayed behind.
 Marking the disk is not what makes a group's rise safe, since followers take such entries unmarked, and an older program stops at them. So a home now logs any level that its server has heard of.
 
 ## Tests

@@ -101,4 +101,4 @@ In the first the new code stayed behind for the whole run. The machine was then 
 - A scan's cost is the mean of all reads, so long scans in one range and lookups in another are weighed alike.
 - One step gives a server at most four slices, or 1 MB. A larger hot range takes more homes or more steps.
 - The demand is taken on trust, up to 64 for each continuation. A client that lies can cause moves, or hide its own share of the load.
-- Bulk loads are still spread by [a rule of their own](hot-ranges.md#bulk-loads), since that evens out bytes and not time.
+- Bulk loads are still spread by [a rule of their own](replaced/hot-ranges.md#bulk-loads), since that evens out bytes and not time.

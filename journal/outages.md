@@ -36,7 +36,7 @@ So both of the last two, in [one class](../src/home/upkeep/outage_tracker.h), wi
 ## Wrong guesses
 
 - The first version read the clock for each replica at each check. In `Crowd`, where every reading stalls, that changed the schedules, and 2 of 200 seeds
-  had a group still without a leader after 1.5 s. The cause was the old one, [a vote split twice](bugs-found.md#two-slow-servers-split-the-vote-again-and-again).
+  had a group still without a leader after 1.5 s. The cause was the old one, [a vote split twice](bugs/bugs-found.md#two-slow-servers-split-the-vote-again-and-again).
   Putting off the loser's time-out gave 2 of 400, which is no evidence of a cure, and was dropped. The readings were needless and are gone, but that election can still be slow.
 - A story that stranded one small slice found two outages. The target had adopted the slice, judged it too small to keep, and sealed it for the way back.
 - The simulator's runs end with a healthy cluster, and some no longer did: the workload had filled a shrunken ledger, and `status` now said so. It was right, so that one cause is excused there.

@@ -60,4 +60,4 @@ makes no retry so late that its answer could not come back, which would turn a c
 
 0fbeadf built the records and 8d53f74 the client's side; 1fd45de trimmed what a slice carries. The other options were
 not built, and so not measured. Dating IDs took [several
-attempts](bugs-found.md#a-healthy-cluster-answered-a-new-write-with-unknown).
+attempts](bugs/bugs-found.md#a-healthy-cluster-answered-a-new-write-with-unknown).

@@ -3,7 +3,7 @@
 **Decision.** A gateway keeps two waiting writes to a key in order if they came two rounds apart, or 0.1 s if that is longer. A *round* is the time of one write to that key, as measured.
 A short queue that has been delayed runs one write at a time. No write is refused for having been read late:
 after a pause the gateway reads every connection first, and runs what has gathered in the order in which it came.
-That ends [D38](D38-a-hot-key-far-from-its-home.md), [D39](D39-pipelines-that-gather-in-a-pause.md) and [D40](D40-sets-between-waiting-dels.md), and reopens a part of [D28](D28-a-write-that-came-in-a-pause.md).
+That ends [D38](bugs/D38-a-hot-key-far-from-its-home.md), [D39](bugs/D39-pipelines-that-gather-in-a-pause.md) and [D40](bugs/D40-sets-between-waiting-dels.md), and reopens a part of [D28](bugs/D28-a-write-that-came-in-a-pause.md).
 The rule is in `gateway/write_queue.h`.
 
 ## The problem
@@ -36,10 +36,10 @@ Each ran once, on a busy machine. **A wrong guess:** D38 and D40 were taken for 
 ## What each part gains
 
 - **The window of two rounds.** Without it, three of the four `HotKeyTest`s fail. They are the scripts of D38 and D40 in simulated time, since on real processes a slow machine alone gets a pipeline refused. A round is the shorter of the last two, so an outage does not widen the window.
-- **One at a time while that is cheap.** 0.8.0 kept any two writes in order once the first had waited for 0.1 s, and [D26](D26-a-hot-key-queued-for-good.md)'s fix gave that up. It is back for a queue's first two rounds, for one of up to three writes, and for any queue that it can empty in 0.1 s, which therefore cannot stay old. It also replaces the rules for a pipeline that gathered in a pause and for a `DEL` behind a reply, and the counting of segments.
+- **One at a time while that is cheap.** 0.8.0 kept any two writes in order once the first had waited for 0.1 s, and [D26](bugs/D26-a-hot-key-queued-for-good.md)'s fix gave that up. It is back for a queue's first two rounds, for one of up to three writes, and for any queue that it can empty in 0.1 s, which therefore cannot stay old. It also replaces the rules for a pipeline that gathered in a pause and for a `DEL` behind a reply, and the counting of segments.
 - **Waking every `DEL` that a call will wait for,** and not only the first. `ACallThatWaitsForPlacesHasThemAllStart` fails without it, but the simulated D40 does not.
 - **Catching up.** The first form ended as soon as a turn found nothing to read. But a process that is stopped in its poll wakes with no events, so it lost the sale in `test_writes_that_gathered_in_a_pause_run_in_the_order_in_which_they_came`.
-- **[D33](D33-a-cut-in-a-handshake.md)'s handshake must take 0.1 s** to be suspect, and not 20 ms. Clients that half-close from nearer than that are served as by 0.8.0.
+- **[D33](bugs/D33-a-cut-in-a-handshake.md)'s handshake must take 0.1 s** to be suspect, and not 20 ms. Clients that half-close from nearer than that are served as by 0.8.0.
 
 ## Cost
 
@@ -60,7 +60,7 @@ Writes a second to one key, and the slowest 1% of pipelines. Three servers, the 
 | 100 ms | 50, with pipelines of 4 | 23; 4,452 ms; 34 errors | 84; 3,234 ms | 133; 2,227 ms |
 | 100 ms | 200 that think, and a pause of 0.3 s each second | 28; 7,252 ms; 30 errors | 158; 2,600 ms; 359 errors | 295; 1,943 ms; 112 errors |
 
-A few clients of a far key get two thirds of 0.8.0's rate, since each waits for the write that is running ([D25](D25-a-running-write-overtakes-a-sale.md)).
+A few clients of a far key get two thirds of 0.8.0's rate, since each waits for the write that is running ([D25](bugs/D25-a-running-write-overtakes-a-sale.md)).
 
 ## What remains
 

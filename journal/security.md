@@ -67,7 +67,7 @@ side, so that both met the same noise. Four runs of 8 s each, at a load average 
 The servers paid 1 to 11% more in each pair. That understates it a little, since with TLS they happened to send
 a tenth fewer packets. The clients' figure is too noisy to trust, and the p99 says more of the machine
 than of TLS. An earlier set at the lowest priority was starved, and neither cluster kept the rate.
-[On a quiet machine](figures-of-0.2.0-on-one-machine.md#what-expiry-tls-and-monitoring-cost), with 12 servers, they paid 8% with 20 clients and 19% with 100.
+[On a quiet machine](measurements/figures-of-0.2.0-on-one-machine.md#what-expiry-tls-and-monitoring-cost), with 12 servers, they paid 8% with 20 clients and 19% with 100.
 
 ## What the tests found
 

@@ -56,5 +56,5 @@ write into it would make the log's head look lost.
 ## Commits
 
 f1d1bc6 built the log and e0d6476 its direct writes; 5a3b476 is the fuzzer's fix, and dd046a3 that of [a torn
-batch](bugs-found.md#a-torn-batch-made-the-log-forget-synced-records). The figures were recorded in 05b5156. No commit
+batch](bugs/bugs-found.md#a-torn-batch-made-the-log-forget-synced-records). The figures were recorded in 05b5156. No commit
 holds the other ways to write, nor the program that timed them, and the other headers were not built.

@@ -5,7 +5,7 @@
 ## The problem, and how it showed
 
 The hottest row takes 6% of all operations, and no move can divide it. Above the peak, runs kept failing in one way: after an opening, about 6% of the calls
-queued for seconds while the rest were served. That share was the clue. It had been set aside once, when [another failure](how-many-carriers.md#wrong-guesses) hid it.
+queued for seconds while the rest were served. That share was the clue. It had been set aside once, when [another failure](replaced/how-many-carriers.md#wrong-guesses) hid it.
 
 ## The options
 

@@ -3,13 +3,13 @@
 Every server and client measures [one signal](../src/flow/signal.h) of its own load, and states it in its packets a hundred times a second at most.
 It holds the share of time that the loop works, the part of that which is packets, how long work waits and where, and what each kind of work costs.
 One function turns it into the price of that process's time: (1 + delay in ms) / (1 - busy)².
-[Batching](batching.md), [windows](window.md), [relays](relays-by-price.md), mirrors and moves are all steered from it.
+[Batching](replaced/batching.md), [windows](window.md), [relays](replaced/relays-by-price.md), mirrors and moves are all steered from it.
 The signal is faded65. It replaced the gauge, which held "busy" against a threshold for each decision.
 
 ## The problem
 
-"Busy" told two lies. A paced loop spends whatever time it has on thinner packets, so [a server that carried nothing was as busy as one that did](how-many-carriers.md).
-And on virtual machines most of a packet's cost is a tunnel in user space, so [a stalling machine showed 48% and a quick one 43%](carriers.md).
+"Busy" told two lies. A paced loop spends whatever time it has on thinner packets, so [a server that carried nothing was as busy as one that did](replaced/how-many-carriers.md).
+And on virtual machines most of a packet's cost is a tunnel in user space, so [a stalling machine showed 48% and a quick one 43%](replaced/carriers.md).
 
 ## The options, by argument
 

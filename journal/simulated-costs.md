@@ -64,7 +64,7 @@ runs, and beyond 8 they stop meaning anything. It also moves ranges ten times as
 ## The fit
 
 All runs from here on use the control of efa073e. The prices began as guesses from [profiles](hot-path.md) and from how the real runs' CPU grew with their rate, and were adjusted by hand in two rounds against
-[these runs of 692de39](figures-of-0.2.0-on-a-fleet.md#every-run). The scale is 8, and each run lasted a few seconds. [The summaries](../docs/results/simulated-costs.jsonl).
+[these runs of 692de39](measurements/figures-of-0.2.0-on-a-fleet.md#every-run). The scale is 8, and each run lasted a few seconds. [The summaries](../docs/results/simulated-costs.jsonl).
 
 | Fitted to | | p50 | p99 | Clients' CPU | Servers' CPU | Their packets in |
 |---|---|---|---|---|---|---|

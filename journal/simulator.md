@@ -2,7 +2,7 @@
 
 The promises fail in schedules that real processes seldom produce and never repeat. So the
 production `Server`, `Engine` and `Admin` run under one scheduler, and a seed is a run.
-[docs/simulation.md](../docs/simulation.md) says how to use it, and [bugs-found.md](bugs-found.md)
+[docs/simulation.md](../docs/simulation.md) says how to use it, and [bugs-found.md](bugs/bugs-found.md)
 what it has found. The options below were weighed by argument; only the results were measured.
 
 ## Choices
@@ -32,7 +32,7 @@ what it has found. The options below were weighed by argument; only the results 
 At commit 5ac2975, with 20 jobs on a 32-core machine that was busy with other work: seeds 1 to 2,000
 took 34 s, or 0.19 CPU-seconds a seed. They made 3,883,066 calls and 284,668 faults (forced moves and
 single packets included) in 35,628 simulated seconds, and reached all 58 probes. Four failed, none
-with a wrong answer; they are in [bugs-found.md](bugs-found.md), and have been fixed.
+with a wrong answer; they are in [bugs-found.md](bugs/bugs-found.md), and have been fixed.
 
 With the wider faults, at commit 1c7c961, 14 jobs on the same busy machine: seeds 1 to 32,000 all
 passed, in 563 s, or 0.19 CPU-seconds a seed. They made 66,838,664 calls and 4,633,881 faults in
@@ -89,7 +89,7 @@ faults. 6658031 mended the run that differed.
 
 None was a lost write or a stale read. A batch of 2,000, as in CI, would have shown almost none of them.
 
-[rare-seeds.md](rare-seeds.md) tells of the last five, and of those that followed. Each later batch was of 51,200 new seeds. Four were stopped early, to begin
+[rare-seeds.md](measurements/rare-seeds.md) tells of the last five, and of those that followed. Each later batch was of 51,200 new seeds. Four were stopped early, to begin
 again with the next change. A batch does not say how far it has got, so those are given in CPU time, of which a seed takes about a third of a second.
 
 | First seed | Run on | How far | Failed |
@@ -107,20 +107,20 @@ After mirrors, windows, the plan of moves and batched writes:
 
 | Seeds | Run on | Failed |
 |---|---|---|
-| CI's, 1 to 4,096 | 19baa83 | None, but `--require-probes` did: [one bound was no longer reached](outside-check-3.md#the-random-runs) |
+| CI's, 1 to 4,096 | 19baa83 | None, but `--require-probes` did: [one bound was no longer reached](measurements/outside-check-3.md#the-random-runs) |
 | 10,000 from 9,000,000 | 19baa83 | None |
 | CI's again | e507d78 | None, and all 180 probes were reached |
 | 11,000 from 9,010,000 | e507d78 | None |
 | 15,360 from 10,000,000 | fcf477a | 10012910 |
 
 In 10012910 a healthy cluster refused a read as overloaded for ten seconds. The seed had shrunk the bound on a peer's unread bytes to 3. That bound also counts what is
-[being left to fill a packet](batching.md), so the wait had the next request refused, and the refusal then waited in its turn. A packet that has reached a bound now leaves at once.
+[being left to fill a packet](replaced/batching.md), so the wait had the next request refused, and the refusal then waited in its turn. A packet that has reached a bound now leaves at once.
 The bound is 16 MiB outside the simulator. Any change alters a seed's schedule, so the evidence is the unit test, `APacketIsNotLeftToFillOnceItHasReachedABound`, more than the seed's passing.
 
 Seed 3833 of CI's batch began to fail by d2fc30e, and there the test was wrong. A fault skipped the time by 810 s, with IDs kept for 600 s. Three of the last writes were dated
 before their clients heard of it, got no answer to their first attempts, and rightly stayed *unknown*. The first correction made the last writes wait after every skip, and an
 independent check refused it as less strict. So did another with the second, which counted skips that were already known. The third is the rule that the latter proposed:
-they wait only while the skips that are not yet known add up to nine tenths of the retention time. A third check found that [wider than it need be](rare-seeds.md#the-last-writes-after-a-skip), and that wait is gone.
+they wait only while the skips that are not yet known add up to nine tenths of the retention time. A third check found that [wider than it need be](measurements/rare-seeds.md#the-last-writes-after-a-skip), and that wait is gone.
 
 Seed 4031290 came to take 234 CPU-seconds under AddressSanitizer, and passed its limit of 300 on a crowded machine. Of its time, 44% went on purges of retry records, each of which starts again when a node is missing.
 A purge asked ahead for the leaves with old records, but not for the siblings that they are merged with. Once a merge has lacked a sibling, it now asks for those too. The seed then takes 11 s without the sanitizer, against 26.

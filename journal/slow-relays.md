@@ -6,7 +6,7 @@ With one of six relays slowed on one machine, this alone took a run's p99 from 4
 
 ## The problem
 
-[Traced calls on 100 machines](bad-seconds-on-fleets.md) showed that three of the 20 relays had 39 to 88% of the slowest 3% of calls. The worst one's calls took 36 to 68 ms on average, against a median of about 26.
+[Traced calls on 100 machines](measurements/bad-seconds-on-fleets.md) showed that three of the 20 relays had 39 to 88% of the slowest 3% of calls. The worst one's calls took 36 to 68 ms on average, against a median of about 26.
 They were other relays in each run, 21 s apart. The planner replaced a relay only after 10 s of calm, and only for delay outside its process. But a slow machine mostly stretches the relay's own turns.
 
 ## Options
@@ -14,7 +14,7 @@ They were other relays in each run, 21 s apart. The planner replaced a relay onl
 | Option | Result |
 |---|---|
 | Replace relays sooner | Not built. Each change sends a new directory to 520 processes and moves leaders, and an idle server's figures say little about how it will relay |
-| Each client compares its two relays | Not built. It needs traffic on a second link for every client, and was how [the auction](relays-by-price.md) failed |
+| Each client compares its two relays | Not built. It needs traffic on a second link for every client, and was how [the auction](replaced/relays-by-price.md) failed |
 | Repeat a late call through the second relay | Not built. A repeat after 35 ms is answered after 60, which is over the limit anyway |
 | **Shares by the relay's own wait** | Chosen. The transfers that even the clients out were there already |
 

@@ -35,7 +35,7 @@ With 30 ms added to all that one of 15 machines sent, the writes' p99 stayed at 
 | **Echo the clock stamp that servers' packets already carry** (692de39) | Eight bytes or so, and followers measure too |
 
 A server takes its shortest round trip to any fellow, less the shortest that any of them reports. So one slow fellow does not count, nor a cluster whose members are all far apart. Beyond 8 ms that is a wait like the others. It is also added
-to the lag by which relays and carriers are chosen. [The fleet's figures](figures-of-0.2.0-on-a-fleet.md#faults) are with it.
+to the lag by which relays and carriers are chosen. [The fleet's figures](measurements/figures-of-0.2.0-on-a-fleet.md#faults) are with it.
 
 **It may have misfired on a saturated machine.** The outside check, with nine servers and their clients on 12 cores, saw 44 hand-overs in a minute of overload, where the code before had none. Packets wait in the socket of a busy loop, and that looks like
 a slow network. So a loop that is over 75% busy no longer counts it (2ddf333). On 50 separate machines, a surge to 6M a second had caused no hand-over even before that.

@@ -53,7 +53,7 @@ Three waits for a packet to fill are half of a read's latency. Settings were swi
 | Turns of 1 ms; of 2.2 ms | 25 / 34; 27 / 38 | |
 | Writes' replies wait a third as long | 27 / 35 | |
 
-Half the clients' gap is better on quick machines, where there is room anyway. It was not kept: it gave a relay up to 45,000 packets a second, and on slow machines [shorter gaps had lost](carriers.md#wrong-guesses).
+Half the clients' gap is better on quick machines, where there is room anyway. It was not kept: it gave a relay up to 45,000 packets a second, and on slow machines [shorter gaps had lost](replaced/carriers.md#wrong-guesses).
 Locking all gaps to one beat, so that the waits do not add up, came to 1 or 2 ms on paper once a missed beat is counted, and was not built.
 
 ## Wrong guesses

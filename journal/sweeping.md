@@ -1,7 +1,7 @@
 # Sweeping ended holds in spare time
 
 **Decision.** After each erasure, a server's homes pause for its measured cost times the [price](../src/flow/signal.h) of the member that is shortest of time.
-That replaces a constant of 250 µs a leaf. The price is capped at 40, which is about the old pace, and counts as that while dirty nodes are near their bound. No pause [lasts over a second](write-path-review.md).
+That replaces a constant of 250 µs a leaf. The price is capped at 40, which is about the old pace, and counts as that while dirty nodes are near their bound. No pause [lasts over a second](measurements/write-path-review.md).
 A leaf loses its rows without the others being decoded, which halves the work.
 A million scattered holds went in 6.6 s, against 9.3 s, on a crowded machine. **The aim of 2 s was missed**,
 and cannot be met on six cores while every leaf is rewritten.

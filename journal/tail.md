@@ -15,7 +15,7 @@ with 12 servers on 9 cores, it failed again from the 95th second, with 70,000. T
 - **The balancer caught up with the tail.** An order is carried out slice by slice from the low end of the largest branch, which is faster than rows arrive.
   So it took the rows that were still being read and inserted among, and now and then the edge itself. The later that appends were, the more of them met a seal or a
   stale route, which made them later still: 15,000 stale routes a second at the end.
-- **In a crowd, the tail's home handed its last 50 ms of rows to a carrier, twenty times a second.** We had [thought](hot-ranges.md) that no appended key
+- **In a crowd, the tail's home handed its last 50 ms of rows to a carrier, twenty times a second.** We had [thought](replaced/hot-ranges.md) that no appended key
   is hot in two rounds running. But appends are a round trip or two late, and readers follow them. A saturated home holds a slice's operations during such a move.
 - **150,000 was too much for that rig.** The capacity is 152,000 with a core for each server. As the tail wandered it came to a server that shared its core with one
   of its own followers, and had three quarters of it.
@@ -35,7 +35,7 @@ This needs no hint, and works in the middle of a branch too. An event that opens
 | Capacity, confirmed for 65 s | not measured | 152,000, at 18 / 31. It failed 160,000 |
 | Five minutes at 70% of that | | 14 / 23, and nothing slower than 67 |
 
-So on one machine the futile moves cost little until the home is nearly full. [On the fleet](figures-of-0.2.0-on-a-fleet.md), the p99 at 100,000 fell from 182 / 221 to 28 / 46 (692de39), but that was another fleet, and its relays had changed too.
+So on one machine the futile moves cost little until the home is nearly full. [On the fleet](measurements/figures-of-0.2.0-on-a-fleet.md), the p99 at 100,000 fell from 182 / 221 to 28 / 46 (692de39), but that was another fleet, and its relays had changed too.
 
 The home's profile at its limit is flat: applying entries 25%, sending 19%, taking operations 17%. Looking for a slice to lend was 5%, and now skips the tail.
 

@@ -2,7 +2,7 @@
 
 While the cluster has relays, a follower that misses its busy leader's beat for 15 ms probes it, and [takes over](../src/control/takeovers.h) 15 ms later if a majority has not heard it either. Each wait is at least seven gaps.
 The successor tells the relays as it asks for votes, they tell their clients, and those repeat at once what they had sent to the silent leader.
-This serves reads and writes, for a pause as for a death, with no new way to answer: no read has rested on the lease since [L6](L6-paused-home-reads-stale.md).
+This serves reads and writes, for a pause as for a death, with no new way to answer: no read has rested on the lease since [L6](bugs/L6-paused-home-reads-stale.md).
 A second in which a hot home was killed had a p99 of 46 ms, where it had 833. It costs no packet while the beat is steady.
 Reads answered by the followers together were designed, and not built.
 

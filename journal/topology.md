@@ -3,7 +3,7 @@
 The planner [chooses the topology](../src/balance/topology.h) and writes it in the directory: the relays, one gap for all links, and whether leaders are gathered.
 Clients go direct until there are 72 busy ones and their packets are dear. Then about √clients servers become relays, and each client sends its calls through one.
 The planner evens the clients out. A client whose relay falls silent uses [a second](../src/routing/relays.h), and repeats the calls that were out, within a tenth of its traffic.
-This replaced [each client's auction](relays-by-price.md), whose last commit is 44c0591.
+This replaced [each client's auction](replaced/relays-by-price.md), whose last commit is 44c0591.
 With 400 clients and 120 servers, packets no longer grow with the rate: 435,000 a second at 1.5M operations, and 480,000 at 3M.
 
 ## The problem

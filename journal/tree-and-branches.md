@@ -39,7 +39,7 @@ when to tidy it.
 
 **A bulk load hands on its tail instead of its data.** Letting a branch grow and then moving half of
 it would write most rows two or more times. Instead, after a streak of loading, a home moves the gap
-that the load is filling to a lighter group, and the load follows it ([hot-ranges.md](hot-ranges.md)).
+that the load is filling to a lighter group, and the load follows it ([hot-ranges.md](replaced/hot-ranges.md)).
 Streaks grow with the groups, from 1 MiB to 16 MiB, to keep the top branch small. What unevenness is
 left, the planner evens out with ordinary moves.
 

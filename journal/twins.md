@@ -103,7 +103,7 @@ With it, 1,500 seeds passed, with 509 twins, and so did 5,000 of the chaos test.
 - **A twin is an old disk,** and counts towards the one at a time. One that only wakes is stopped by any member that remembers the fence. But one that restarts cannot know that its disk is old.
   And a twin that was one of only two voters is all that the other asks. If that other has lost its disk, or deleted its replica, nobody who is asked remembers the fence.
 - **A copy of a running process,** memory and all, has the same generation, and makes no start.
-- **`--trust-disk`** [does without silent members](trust-disk-asked-nobody.md), so it fences a twin only at those who answer.
+- **`--trust-disk`** [does without silent members](bugs/trust-disk-asked-nobody.md), so it fences a twin only at those who answer.
 - **A superseded process and a recovering one wait for each other,** until the other machine is back or the operator restarts the first. A start that lost its disk in mid-claim could supersede a healthy process
   in the same way, by a late packet. The chaos test has not shown that, but a story does, with no late packet: only a demoted member hears of the start, and tells of it while the other voter is restarting
   (`Twin.IsImaginedFromStarts...`). Nothing is lost, and a restart ends it. Believing only voters would mend it, but would weaken the fence where it is weakest, with two voters.

@@ -4,7 +4,7 @@
 A client asks for that only under a session ID, with no other attempt in doubt, and accepts such a no only while that is still so.
 A write loses to a hold in this way only if the hold outlasts the latest that a majority's clocks allow.
 That halves the logged writes of `onsale`, and took applying from 19.5% of the servers' time to 13.1%.
-**Release 0.8.0 undoes this,** since it [gave a cloned write two answers](U13-a-cloned-write-gets-two-answers.md).
+**Release 0.8.0 undoes this,** since it [gave a cloned write two answers](bugs/U13-a-cloned-write-gets-two-answers.md).
 
 ## The problem
 

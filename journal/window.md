@@ -3,7 +3,7 @@
 A client has [a window](../src/client/windows.h) for the reads and one for the writes of each group. It narrows to 70% once in each round trip that brings a mark, and doubles in one that does not.
 A server marks while two turns in a row have taken over 6 ms, or its machine adds over 50 ms. It spares whichever of reads and writes takes less of its time.
 A queue is waited out until it holds three seconds of calls and is still growing. From then on, the excess is refused after 20 ms.
-This replaced [lanes and strain](overload.md), with their wide and narrow trouble, and their timing of relayed reads.
+This replaced [lanes and strain](replaced/overload.md), with their wide and narrow trouble, and their timing of relayed reads.
 A relay needs no window of its own: a home's marks pass through it to the clients, and its own congestion is in [its signal](signal.md).
 
 [Marks and growth have changed since](few-waits.md), because sparing one kind starved the other.

@@ -8,7 +8,7 @@ Losing writes, mirrors' checks and replies that show holds go the same way. No c
 
 ## The problem
 
-[Confirmed reads](L6-paused-home-reads-stale.md) were up to half of the wait that 63f39dd added. A read was copied into a queue, waited for the round under way and then for its own,
+[Confirmed reads](bugs/L6-paused-home-reads-stale.md) were up to half of the wait that 63f39dd added. A read was copied into a queue, waited for the round under way and then for its own,
 and crossed the follower's pause and the home's each time. An idle lookup took 0.6 ms, against 0.3 without confirmation.
 
 ## The options
@@ -69,7 +69,7 @@ A write may lose only to a hold that outlasts that deadline. A majority that is 
 I had expected the existing pause to be enough. But a client soon leaves a home that is silent, and does not come back when it wakes. The new fault pauses a client together with the home.
 The simulator excuses a late hold by whatever time a clock has lost, so only a story catches the third.
 
-My first version drew a question's nonce when the question was first needed. A call that began later in that turn then shared a nonce which a [copy of the client](L12-cloned-client-gets-anothers-value.md) could have too. It is now drawn last.
+My first version drew a question's nonce when the question was first needed. A call that began later in that turn then shared a nonce which a [copy of the client](bugs/L12-cloned-client-gets-anothers-value.md) could have too. It is now drawn last.
 
 ## What it costs
 

@@ -29,7 +29,8 @@ def parse_flags():
     parser.add_argument("--keys", type=int, default=20_000_000)
     parser.add_argument("--etcd-keys", type=int, help="Fewer for etcd, which is slow to load")
     # Saves etcd's followers a question to the leader for each read. No gain could be told from the
-    # noise (journal/peers.md), so it is off. Turn it on to repeat the later comparison there.
+    # noise (journal/measurements/peers.md), so it is off. Turn it on to repeat the later
+    # comparison there.
     parser.add_argument("--etcd-leader-only", action="store_true", help="Send it the reads too")
     parser.add_argument("--clients", type=int, help="By default, one for each of the other cores")
     parser.add_argument("--memory-limit-mib", type=int,

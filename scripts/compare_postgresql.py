@@ -1,6 +1,6 @@
 """Sells four seats and records an order, again and again, in roamtree and in PostgreSQL. Each has
 its servers on the same cores, syncs every sale on two of them, and is tried with several numbers
-of buyers. Why each setting is as it is: journal/postgresql.md."""
+of buyers. Why each setting is as it is: journal/measurements/postgresql.md."""
 
 import argparse
 import json

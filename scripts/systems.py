@@ -1,7 +1,7 @@
 """Starts roamtree, etcd or Redis on this machine, for the scripts that measure them.
 
 Each is a context manager. Once entered it answers; `settle` waits out the aftermath of a load.
-Why each setting is as it is: journal/peers.md.
+Why each setting is as it is: journal/measurements/peers.md.
 """
 
 import json

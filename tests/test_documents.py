@@ -13,4 +13,5 @@ def dead_links(documents):
 
 
 def test_every_link_leads_somewhere():
-    assert dead_links([*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), *ROOT.glob("journal/*.md")]) == []
+    patterns = ("*.md", "docs/**/*.md", "journal/**/*.md")
+    assert dead_links([path for pattern in patterns for path in ROOT.glob(pattern)]) == []

@@ -14,7 +14,7 @@ namespace roamtree::cli {
 
 struct RestoreRequest : BackupRequest {
   // It is off because it undoes every write to the range since the backup. Turn it on to go back
-  // to the backup on purpose (journal/restore-undid-later-sales.md).
+  // to the backup on purpose (journal/bugs/restore-undid-later-sales.md).
   bool replace = false;
   // Skips step 2. It is off because it brings back keys that were erased since the backup. Turn it
   // on to refill a range that a rescue has lost in part (the same journal entry).

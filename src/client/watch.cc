@@ -15,7 +15,7 @@ constexpr Duration kLongestWaitForRows = 10s;
 // Beyond this a token takes long to make, so a call waits a little for all the groups' answers.
 constexpr size_t kFewGroups = 16;
 // A watch that is behind reads on until it holds this much, so that it does not go at the pace of
-// its caller's calls (journal/watchers-catch-up.md).
+// its caller's calls (journal/bugs/watchers-catch-up.md).
 constexpr size_t kBytesReadAhead = 1 << 20;
 // The most that is held back for an instant.
 constexpr size_t kMostHeldBytes = 256 << 20;

@@ -1,5 +1,6 @@
 // Decides when a stranger's password is checked, which bounds the rate of guesses however many
-// connections and addresses a guesser has. It does no I/O. See journal/guesses-of-the-password.md.
+// connections and addresses a guesser has. It does no I/O. See
+// journal/bugs/guesses-of-the-password.md.
 //
 // The wait comes before the check, since a guesser need not stay to hear a late refusal. Only a
 // wrong password is charged, so nobody waits unless somebody is guessing.

@@ -47,7 +47,7 @@ struct Settings {
   // Empty if AUTH is not needed. A password keeps out those who can reach the port, with no
   // certificate for each client; there is no figure for that. It is off because no default would be
   // secret. Turn it on beyond loopback, or on a shared machine
-  // (journal/guesses-of-the-password.md).
+  // (journal/bugs/guesses-of-the-password.md).
   std::string password;
   // Where the metrics and health checks are served, with `tls` if there is one. Empty for nowhere.
   // They let a load balancer leave a gateway that is cut off; the gain was not measured. It is off
@@ -61,7 +61,8 @@ struct Settings {
   // The default for new connections, each of which may choose for itself. In one run, kReads made
   // a connection's pipelined GETs ten times as fast, and kAll its SETs forty times. Both are off,
   // since they give up an order that users of Redis rely on. Choose them where a pipeline's
-  // commands are unrelated. See journal/pipelined-reads-out-of-order.md and journal/gateway.md.
+  // commands are unrelated. See journal/bugs/pipelined-reads-out-of-order.md and
+  // journal/gateway.md.
   Overlap overlap = Overlap::kNone;
   CursorSettings cursors;
 

@@ -14,7 +14,7 @@
 //  4. A cluster that answers at none of the addresses may still offer itself to a server. It is
 //     chosen likewise, but only if it lists them all, and they are at least two.
 //
-// journal/J2-an-address-is-no-identity.md shows what addresses alone cannot decide.
+// journal/bugs/J2-an-address-is-no-identity.md shows what addresses alone cannot decide.
 #pragma once
 
 #include <map>

@@ -86,8 +86,9 @@ void add_run_options(CLI::App& app, Settings& settings) {
   app.add_option("--seconds", settings.seconds, "To measure, or to confirm for")->check(seconds);
   app.add_option("--rate", settings.rate, "Operations a second over all parts; a search's first")
       ->check(CLI::Range(1.0, 1e9));
-  // Finds the highest rate to within 5% (journal/outside-check.md). It is off because it takes many
-  // steps, and overloads the cluster. Turn it on to size a cluster that has no real users.
+  // Finds the highest rate to within 5% (journal/measurements/outside-check.md). It is off because
+  // it takes many steps, and overloads the cluster. Turn it on to size a cluster that has no real
+  // users.
   app.add_flag("--find-capacity", settings.find_capacity, "Search for the highest rate served");
   // These two give a shape a rate that is fair to any system: half of what that system carries
   // while nothing in the shape moves. They gain no speed. They are off because they apply only to
@@ -109,7 +110,7 @@ void add_run_options(CLI::App& app, Settings& settings) {
   app.add_option("--warmup", settings.warmup_seconds, "Seconds")->check(CLI::Range(0.0, 5.0));
   // Lets a cluster spread its load before the whole rate arrives; the gain was not measured by
   // itself. It is off because the result then says nothing of a cold start. Turn it on to measure a
-  // steady capacity, as in journal/fleet-earlier.md.
+  // steady capacity, as in journal/measurements/fleet-earlier.md.
   app.add_flag("--ramp", settings.ramp, "Raise the rate gradually during the warm-up");
   app.add_option_function<std::array<double, 3>>(
          "--surge",

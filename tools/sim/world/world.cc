@@ -25,8 +25,9 @@ class SimulatedSink final : public spdlog::sinks::base_sink<spdlog::details::nul
 };
 
 uint64_t varied(uint64_t seed) {
-  // Other seeds find stories that pass by luck; journal/brittle-load-stories.md has the counts. It
-  // is unset so that every run of the tests is the same. Set it after changing a story or a timer.
+  // Other seeds find stories that pass by luck; journal/bugs/brittle-load-stories.md has the
+  // counts. It is unset so that every run of the tests is the same. Set it after changing a story
+  // or a timer.
   const char* offset = std::getenv("ROAMTREE_STORY_SEED");
   return offset != nullptr ? seed + std::strtoull(offset, nullptr, 10) : seed;
 }
