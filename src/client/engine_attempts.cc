@@ -31,8 +31,16 @@ constexpr size_t kSmallWriteBytes = 256;
 // So many calls are launched in some microseconds, and share one reading of the clock.
 constexpr size_t kLaunchesPerReading = 32;
 
-// The least that a call's age can be, though this machine's clock runs an eighth too fast.
-uint32_t least_age_ms(Duration age) { return std::min<int64_t>(age / 1ms * 7 / 8, UINT32_MAX); }
+Windows::Ticket ticket_of(const PendingCall& pending, const pb::Continuation& attempt) {
+  const bool is_cancellation = attempt.write().kind() == pb::Write::CANCEL;
+  return {.rank = is_cancellation
+                      ? Windows::Ticket::kCancellation
+                      : pending.write.held_sequence().value_or(Windows::Ticket::kOrdinary),
+          .serial = pending.serial,
+          .attempt = pending.attempt,
+          .timeout = pending.timeout,
+          .began_at = pending.began_at()};
+}
 
 }  // namespace
 
@@ -231,20 +239,17 @@ bool Engine::may_ship(pb::Continuation& continuation, PeerId server) {
   leave_window(*pending);
   const GroupId group{continuation.group()};
   const Instant now = clock_.now();
-  const Windows::Key window{group, walk::changes_state(continuation)};
-  const Windows::Ticket ticket{.serial = pending->serial,
-                               .attempt = pending->attempt,
-                               .held_sequence = pending->write.held_sequence(),
-                               .is_new = pending->attempt == pending->first_attempt,
-                               .timeout = pending->timeout,
-                               .began_at = pending->began_at()};
-  const std::optional<uint32_t> demand = windows_.enter(window, ticket, now);
-  if (!demand) {
+  Windows::Window& window = windows_.window_of({group, walk::changes_state(continuation)});
+  const bool is_new = pending->attempt == pending->first_attempt;
+  if (!windows_.has_room_for(window, pending->serial)) {
+    windows_.queue(window, ticket_of(*pending, continuation), is_new, now);
     pending->queued = true;
     sessions_.release_if_unused(pending->write);
     pending_calls_.set_timer(*pending, pending->deadline);
     return false;
   }
+  Windows::enter(window, is_new);
+  const uint32_t demand = windows_.take_demand(window, 1);
   pending->sent_to = {group,
                       server,
                       transport_.connect(server),
@@ -260,7 +265,7 @@ bool Engine::may_ship(pb::Continuation& continuation, PeerId server) {
         std::chrono::ceil<std::chrono::milliseconds>(std::max(due - now, Duration{})).count());
     pending_calls_.set_timer(*pending, due);
   }
-  if (*demand != 1) continuation.set_demand(*demand);
+  if (demand != 1) continuation.set_demand(demand);
   if (!walk::changes_state(continuation)) return true;
 
   if (abandoned_writes_.are_too_many_for(continuation, group) && !pending->call->seeks_record()) {
@@ -312,6 +317,7 @@ void Engine::learn(const pb::Route& route) {
 void Engine::reroute_queued_calls() {
   for (const GroupId group : std::exchange(shrunken_groups_, {})) {
     const auto has_moved = [&](const Windows::Ticket& ticket) {
+      if (const auto window = flat_calls_.window_for(ticket.serial)) return window->group != group;
       const PendingCall* pending = find_queued(ticket);
       if (pending == nullptr) return false;
       continuation_.Clear();
@@ -320,6 +326,11 @@ void Engine::reroute_queued_calls() {
       return owner && owner->group != group;
     };
     for (const Windows::Ticket& ticket : windows_.recall(group, has_moved)) {
+      if (const auto window = flat_calls_.window_for(ticket.serial)) {
+        RT_REACHED("client: a queued flat call followed its keys");
+        windows_.queue(windows_.window_of(*window), ticket, /*is_new=*/false, clock_.now());
+        continue;
+      }
       PendingCall* pending = find_queued(ticket);
       if (pending == nullptr || is_too_late(*pending, clock_.now())) continue;
       RT_REACHED("client: a queued call followed its keys");
@@ -336,10 +347,13 @@ PendingCall* Engine::find_queued(const Windows::Ticket& ticket) {
 
 void Engine::attempt_queued_calls() {
   const Instant now = clock_.now();
-  while (const std::optional<Windows::Ticket> ticket = windows_.next(now)) {
-    PendingCall* pending = find_queued(*ticket);
+  for (size_t count = 0; const std::optional<Windows::Called> called = windows_.next(now); count++) {
+    if (count % kLaunchesPerReading == 0) clock_.begin_batch();
+    if (flat_calls_.take_turn(*called, now)) continue;
+    PendingCall* pending = find_queued(called->ticket);
     if (pending == nullptr) continue;
-    if (!ticket->refused) {
+    clock_.end_batch();
+    if (!called->is_refused) {
       if (!is_too_late(*pending, now)) attempt(*pending);
     } else if (pending->write.in_doubt.empty() && !pending->call->is_bulk()) {
       pending->overloaded = true;
@@ -349,6 +363,8 @@ void Engine::attempt_queued_calls() {
       back_off(*pending);
     }
   }
+  flat_calls_.end_launch();
+  clock_.end_batch();
 }
 
 void Engine::leave_window(PendingCall& pending) {
@@ -357,8 +373,8 @@ void Engine::leave_window(PendingCall& pending) {
 }
 
 // An attempt with no time left for its answer could turn a clean refusal into "unknown".
-bool Engine::is_too_late(const PendingCall& pending, Instant at) const {
-  return pending.deadline - at < std::min(settings_.attempt_timeout, pending.timeout / 4);
+bool Engine::is_too_late(Duration time_left, Duration timeout) const {
+  return time_left < std::min(settings_.attempt_timeout, timeout / 4);
 }
 
 void Engine::back_off(PendingCall& pending) {

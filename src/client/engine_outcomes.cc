@@ -52,13 +52,16 @@ void Engine::give_up(PendingCall& pending) {
                 "No answer came in time, so the write may or may not have taken effect.");
   }
   if (!directory_.known()) return finish(pending, Outcome::kRefused, discovery_.failure_message());
+  fail(pending, Outcome::kRefused, explain_refusal(pending.overloaded));
+}
+
+const char* Engine::explain_refusal(bool is_overloaded) const {
   // The client's own queues also fill when the cluster is down, which must not be reported as
   // overload.
   const bool hears_cluster = clock_.now() - heard_at_ < kLongestBusySilence;
-  fail(pending, Outcome::kRefused,
-       pending.overloaded && hears_cluster
-           ? "The cluster is overloaded; try again later."
-           : "The key's home is unavailable; see `roamtree status`, and try again.");
+  return is_overloaded && hears_cluster
+             ? "The cluster is overloaded; try again later."
+             : "The key's home is unavailable; see `roamtree status`, and try again.";
 }
 
 void Engine::finish_below_level(PendingCall& pending, FeatureLevel level) {
@@ -72,17 +75,24 @@ void Engine::finish_below_level(PendingCall& pending, FeatureLevel level) {
                      raw(level)));
 }
 
-void Engine::fail(PendingCall& pending, Outcome outcome, std::string message) {
-  if (const std::string outage = outages_.describe_for(*pending.call, pending.began_at());
-      !outage.empty()) {
+void Engine::add_circumstances(std::string& message, Position at, bool is_write,
+                               Instant began_at) const {
+  if (const std::string outage = outages_.describe_for(at, is_write, began_at); !outage.empty()) {
     message += ' ' + outage;
   }
   if (discovery_.finds_other_cluster()) message += ' ' + discovery_.failure_message();
-  if (earlier_era_heard_at_ > pending.began_at()) {
+  if (earlier_era_heard_at_ > began_at) {
     message +=
         " Some servers have data from before a rescue; if all were restored to that on purpose, "
         "restart this program.";
   }
+}
+
+void Engine::fail(PendingCall& pending, Outcome outcome, std::string message) {
+  pb::Continuation request;
+  if (outages_.has_any_since(pending.began_at())) pending.call->describe(request);
+  add_circumstances(message, walk::position_of(request), walk::changes_state(request),
+                    pending.began_at());
   finish(pending, outcome, std::move(message));
 }
 

@@ -36,33 +36,48 @@ std::unique_ptr<Call> object_of(const net::FlatCall& call, FlatSlot& slot) {
   if (!call.caller_id.empty() && !slot.makes_request_id) options.request_id = request_id_of(call);
   std::unique_ptr<Call> write = write_call(call.write_kind(), std::move(key), std::move(value),
                                            std::move(options), std::move(slot.done));
-  if (slot.makes_request_id && slot.section != nullptr) write->set_request_id(request_id_of(call));
+  const bool has_left = slot.section != nullptr && slot.section->is_shipped();
+  if (slot.makes_request_id && has_left) write->set_request_id(request_id_of(call));
   return write;
 }
 
 }  // namespace
 
-net::FlatCall FlatCalls::call_in(const FlatSlot& slot) const {
+std::string_view FlatCalls::read_call_in(const FlatSlot& slot, net::FlatCall& call) const {
   const std::string_view bytes = slot.section != nullptr ? slot.section->calls.bytes : unlaunched_;
-  net::FlatCall call;
-  RT_CHECK(net::CallReader(bytes.substr(slot.offset)).next(call));
-  return call;
+  net::CallReader reader(bytes.substr(slot.offset));
+  RT_CHECK(reader.next(call));
+  return reader.last();
 }
 
 PendingCall& FlatCalls::inflate(FlatSlot& slot) {
-  const net::FlatCall call = call_in(slot);
+  net::FlatCall call;
+  read_call_in(slot, call);
   Section* section = slot.section;
   const walk::Heading heading = slot.heading;
+  FlatNote note{.started_at = section != nullptr ? section->to.at : engine_.clock_.now()};
+  if (slot.has_waited) note = engine_.pending_calls_.note_of(slot);
   PendingCall& pending = engine_.pending_calls_.inflate(slot, object_of(call, slot));
-  pending.started_at = section != nullptr ? section->to.at : engine_.clock_.now();
+  pending.started_at = note.started_at;
   pending.deadline = pending.started_at + pending.timeout;
   if (section == nullptr) {
     RT_REACHED("client: a flat call became an object before it left");
     return pending;
   }
-  RT_REACHED("client: a flat call became an object after it had left");
   pending.kind = heading;
-  resume_attempt(pending, *section, call);
+  pending.name_as(call.call, note.refusals);
+  pending.refusals = note.refusals;
+  pending.overloaded = note.refusals > 0;
+  if (call.is_write()) pending.nonce = call.nonce;
+  if (section->is_holding) {
+    RT_REACHED("client: a flat call became an object as it waited");
+    // Its ticket is still good.
+    pending.queued = true;
+    engine_.pending_calls_.set_timer(pending, pending.deadline);
+  } else {
+    RT_REACHED("client: a flat call became an object after it had left");
+    resume_attempt(pending, *section, call);
+  }
   sections_.note_ended(*section, 1);
   return pending;
 }
@@ -70,8 +85,6 @@ PendingCall& FlatCalls::inflate(FlatSlot& slot) {
 // Leaves the call as Engine::attempt and Engine::may_ship would have left it.
 void FlatCalls::resume_attempt(PendingCall& pending, const Section& section,
                                const net::FlatCall& call) {
-  pending.name_by(section.drawn);
-  pending.first_attempt = ++pending.attempt;
   pending.awaited_since = section.to.at;
   pending.attempt_timeout = section.attempt_timeout;
   engine_.pending_calls_.set_timer(
@@ -80,28 +93,34 @@ void FlatCalls::resume_attempt(PendingCall& pending, const Section& section,
   pending.sent_to = section.to;
   pending.sent_to->is_write = call.is_write();
   if (!call.is_write()) return;
-  pending.nonce = call.nonce;
   if (call.caller_id.empty()) Sessions::adopt(pending.write, section.first_number, call.sequence);
   pending.write.note_sent(section.to.group, {pending.attempt, section.to.link});
 }
 
-void FlatCalls::inflate_all_in(Section& section) {
+void FlatCalls::for_each_slot_in(Section& section, absl::FunctionRef<void(FlatSlot&)> use) {
   section.open++;
   net::FlatCall call;
   for (net::CallReader reader(section.calls.bytes); reader.next(call);) {
-    if (FlatSlot* slot = engine_.pending_calls_.find_flat(call.call)) inflate(*slot);
+    FlatSlot* slot = engine_.pending_calls_.find_flat(call.call);
+    if (slot != nullptr && slot->section == &section) use(*slot);
   }
   sections_.note_ended(section, 1);
 }
 
+void FlatCalls::inflate_all_in(Section& section) {
+  for_each_slot_in(section, [this](FlatSlot& slot) { inflate(slot); });
+}
+
 void FlatCalls::inflate_if(absl::FunctionRef<bool(const PendingCall::Destination&)> is_concerned) {
   for (Section* section : sections_.all_open()) {
-    if (is_concerned(section->to)) inflate_all_in(*section);
+    if (!section->is_holding && is_concerned(section->to)) inflate_all_in(*section);
   }
 }
 
-void FlatCalls::inflate_due(Instant now) {
-  for (Section* section : sections_.take_due(now)) inflate_all_in(*section);
+void FlatCalls::run_timers(Instant now) {
+  for (Section* section : sections_.take_due(now)) {
+    section->is_holding ? end_long_waits(*section, now) : inflate_all_in(*section);
+  }
 }
 
 bool FlatCalls::take_answers(std::string_view fields) {
@@ -163,22 +182,47 @@ void FlatCalls::take_answer(const net::AnswerHeader& header, const net::FlatAnsw
                             Run& run) {
   FlatSlot* slot = engine_.pending_calls_.find_flat(answer.call);
   const bool is_result = answer.status == pb::Reply::DONE || answer.status == pb::Reply::NO;
-  if (slot == nullptr || !is_result || header.era < engine_.transport_.era()) [[unlikely]] {
+  if (slot == nullptr || !is_result || header.era < engine_.transport_.era() ||
+      (slot->has_waited && slot->section->is_holding)) [[unlikely]] {
+    if (slot != nullptr && answer.status == pb::Reply::OVERLOADED && may_repeat(*slot)) {
+      join(run, *slot, /*is_refusal=*/true);
+      return repeat(*slot);
+    }
     settle(run);
     return take_as_reply(header, answer);
   }
-  if (slot->section != run.section) {
-    settle(run);
-    run.section = slot->section;
-    prefetch<sizeof(Section)>(run.section);
-  }
+  join(run, *slot, /*is_refusal=*/false);
   run.is_congested |= header.congested != 0;
-  run.counts[raw(slot->heading)]++;
+  if (slot->has_waited) {
+    const Instant started_at = engine_.pending_calls_.note_of(*slot).started_at;
+    engine_.report_.note_results(slot->heading, engine_.time_of_ending() - started_at, 1);
+  } else {
+    run.timed[raw(slot->heading)]++;
+  }
   engine_.callback_guard_.run([&] {
     // The callback may start calls, which moves the slots.
     const FlatSlot ended = engine_.pending_calls_.remove(*slot);
     ended.done(result_of(ended, answer));
   });
+}
+
+bool FlatCalls::take_refusal(FlatSlot& slot) {
+  if (!may_repeat(slot)) return false;
+  Run run;
+  join(run, slot, /*is_refusal=*/true);
+  repeat(slot);
+  settle(run);
+  return true;
+}
+
+void FlatCalls::join(Run& run, const FlatSlot& slot, bool is_refusal) {
+  if (slot.section != run.section || is_refusal != run.are_refusals) {
+    settle(run);
+    run.section = slot.section;
+    run.are_refusals = run.is_congested = is_refusal;
+    prefetch<sizeof(Section)>(run.section);
+  }
+  (slot.heading == walk::Heading::kWrite ? run.writes : run.reads)++;
 }
 
 Result FlatCalls::result_of(const FlatSlot& slot, const net::FlatAnswer& answer) {
@@ -193,26 +237,31 @@ Result FlatCalls::result_of(const FlatSlot& slot, const net::FlatAnswer& answer)
     result.expires_at = expires_at(answer.hold.expiry_ms);
     result.ttl = engine_.time_left(answer.hold, slot.section->to.at);
   }
-  if (slot.makes_request_id) result.request_id = request_id_of(call_in(slot));
+  if (slot.makes_request_id) {
+    net::FlatCall call;
+    read_call_in(slot, call);
+    result.request_id = request_id_of(call);
+  }
   return result;
 }
 
 void FlatCalls::settle(Run& run) {
   if (run.section == nullptr) return;
-  const auto [section, is_congested, counts] = std::exchange(run, {});
+  const auto [section, are_refusals, is_congested, reads, writes, timed] = std::exchange(run, {});
   const Duration took = engine_.time_of_ending() - section->to.at;
-  for (size_t heading = 0; heading < counts.size(); heading++) {
-    engine_.report_.note_results(static_cast<walk::Heading>(heading), took, counts[heading]);
+  for (size_t heading = 0; heading < timed.size(); heading++) {
+    engine_.report_.note_results(static_cast<walk::Heading>(heading), took, timed[heading]);
   }
-  const uint32_t writes = counts[raw(walk::Heading::kWrite)];
-  const uint32_t reads = counts[raw(walk::Heading::kLookup)] + counts[raw(walk::Heading::kScan)];
-  PendingCall::Destination to = section->to;
-  for (const auto& [is_write, count] : {std::pair(false, reads), std::pair(true, writes)}) {
-    if (count == 0 || section->checked != nullptr) continue;
-    to.is_write = is_write;
-    const bool is_marked = engine_.note_answer(to, to.at, pb::Reply::DONE) || is_congested;
-    engine_.windows_.leave_answered({to.group, is_write}, to.at, is_marked, engine_.heard_at_,
-                                    count);
+  if (section->is_shipped()) {
+    PendingCall::Destination to = section->to;
+    to.is_write = reads == 0;
+    const pb::Reply::Status status = are_refusals ? pb::Reply::OVERLOADED : pb::Reply::DONE;
+    const bool is_marked = engine_.note_answer(to, to.at, status) || is_congested;
+    for (const auto& [is_write, count] : {std::pair(false, reads), std::pair(true, writes)}) {
+      if (count == 0) continue;
+      engine_.windows_.leave_answered(*section->window_of(is_write), to.at, is_marked,
+                                      engine_.heard_at_, count);
+    }
   }
   sections_.note_ended(*section, reads + writes);
 }

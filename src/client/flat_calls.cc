@@ -1,4 +1,4 @@
-// How flat calls start and leave. flat_answers.cc has how they end.
+// How flat calls start and leave. They wait in flat_waiting.cc, and end in flat_answers.cc.
 #include "client/flat_calls.h"
 
 #include <algorithm>
@@ -15,8 +15,8 @@ namespace {
 using net::CallHeader;
 using net::FlatCall;
 
-// Their slots then take 8 MiB. While this many calls are pending, new ones are objects.
-const Bound kMostFlatCalls{"flat calls of a client", 64 << 10, /*least=*/0};
+// Their slots then take 128 MiB. While this many calls are pending, new ones are objects.
+const Bound kMostFlatCalls{"flat calls of a client", 1 << 20, /*least=*/0};
 // More than a busy client starts in a turn. A larger buffer is not kept.
 constexpr size_t kMostUnlaunchedBytesKept = 1 << 20;
 // A section's buffer has usually left the processor's cache since it was last filled.
@@ -129,16 +129,10 @@ void FlatCalls::launch(size_t bytes) {
   flow::Timing timing(engine_.transport_.meter(), flow::Work::kForward, 0);
   engine_.clock_.begin_batch();
   const Instant now = engine_.clock_.now();
-  may_fetch_ = engine_.settings_.walker.copies_leaves &&
-               engine_.walker_.mirror_reader().may_fetch_any(engine_.settings_.options.policy);
-  engine_.discovery_.keep_fresh();
+  begin_launch();
   net::CallReader reader(std::string_view(unlaunched_).substr(0, bytes));
   while (!reader.rest().empty()) timing.add_count(launch_next(reader, now));
-  for (Section* section : filling_) {
-    if (section != nullptr) post(*section);
-  }
-  filling_.clear();
-  places_.erase(places_.begin(), places_.end());
+  end_launch();
   engine_.clock_.end_batch();
 
   unlaunched_.erase(0, bytes);
@@ -147,6 +141,21 @@ void FlatCalls::launch(size_t bytes) {
     if (FlatSlot* slot = pending_calls.find_unlaunched(call.call)) slot->offset -= bytes;
   }
   if (unlaunched_.capacity() > kMostUnlaunchedBytesKept) unlaunched_.shrink_to_fit();
+}
+
+void FlatCalls::begin_launch() {
+  may_fetch_ = engine_.settings_.walker.copies_leaves &&
+               engine_.walker_.mirror_reader().may_fetch_any(engine_.settings_.options.policy);
+  engine_.discovery_.keep_fresh();
+}
+
+void FlatCalls::end_launch() {
+  if (filling_.empty()) return;
+  for (Section* section : filling_) {
+    if (section != nullptr) post(*section);
+  }
+  filling_.clear();
+  places_.erase(places_.begin(), places_.end());
 }
 
 // Launches as many calls as can be routed at once, and returns their number.
@@ -178,28 +187,54 @@ size_t FlatCalls::launch_next(net::CallReader& reader, Instant now) {
   return count;
 }
 
-// Returns false if the call must wait, or cannot go the usual way.
+// The call is new, or held. Returns false if it cannot go the usual way.
 bool FlatCalls::launch(FlatSlot& slot, FlatCall& call, std::string_view bytes,
                        const Whereabouts& where, Instant now) {
-  if (slot.timeout <= 0ns || engine_.abandoned_writes_.may_hold_up(call)) return false;
-  Section* section =
-      may_fetch_ && !call.is_write() ? section_in_mirrors(call, where, slot.timeout, now) : nullptr;
-  RequestId made_id;
-  if (section == nullptr) {
-    section = section_for(where.owner, walk::Move::kShip, slot.timeout, now);
-    if (section == nullptr || !has_room(*section, call)) return false;
-    if (call.is_write() && !identify(*section, slot, call, made_id)) return false;
+  PendingCalls& pending_calls = engine_.pending_calls_;
+  Section* const held = slot.section;
+  const bool is_new = held == nullptr;
+  const Duration left = is_new ? slot.timeout : pending_calls.time_left(slot, now);
+  if (left <= 0ns || engine_.abandoned_writes_.may_hold_up(call)) return false;
+  const bool is_write = call.is_write();
+  const uint64_t serial = pending_calls.serial_of(slot.on_wire);
+  if (is_new) {
+    call.call = PendingCall::first_on_wire(slot.on_wire, engine_.drawn_);
+    call.nonce = PendingCall::nonce_of(serial, engine_.drawn_);
   }
 
-  OutgoingCalls& calls = section->calls;
-  call.call = slot.on_wire = PendingCall::first_on_wire(slot.on_wire, section->drawn);
-  slot.section = section;
-  slot.offset = calls.bytes.size();
-  net::append_renamed(calls.bytes, bytes, call);
-  __builtin_prefetch(calls.bytes.data() + calls.bytes.size() + kBytesPrefetched, 1);
-  calls.count_of(call.is_write())++;
-  section->open++;
+  Section* section = may_fetch_ && !is_write ? section_in_mirrors(call, where, left, now) : nullptr;
+  RequestId made_id;
+  if (section == nullptr) {
+    section = section_for(where.owner, walk::Move::kShip, left, now);
+    if (section == nullptr) return false;
+    Windows::Window*& window = section->windows[is_write ? 1 : 0];
+    if (window == nullptr) window = &engine_.windows_.window_of({where.owner.group, is_write});
+    if (!engine_.windows_.has_room_for(*window, serial)) {
+      slot.on_wire = call.call;
+      if (is_new) hold(slot, call, bytes, now);
+      queue(slot, *window, is_new, now);
+      return true;
+    }
+    if (is_write && !may_leave(*section, slot, call, made_id)) return false;
+    Windows::enter(*window, is_new);
+  }
+
+  slot.on_wire = call.call;
+  append(*section, slot, call, bytes);
+  section->calls.count_of(is_write)++;
+  section->least_age = std::min(section->least_age, slot.timeout - left);
+  if (!is_new) sections_.note_ended(*held, 1);
   return true;
+}
+
+void FlatCalls::append(Section& section, FlatSlot& slot, const FlatCall& call,
+                       std::string_view bytes) {
+  std::string& calls = section.calls.bytes;
+  slot.section = &section;
+  slot.offset = calls.size();
+  net::append_renamed(calls, bytes, call);
+  __builtin_prefetch(calls.data() + calls.size() + kBytesPrefetched, 1);
+  section.open++;
 }
 
 // Fetch or ship. Returns null if the read is to be shipped.
@@ -248,13 +283,13 @@ Section* FlatCalls::open_section(GroupId group, walk::Move move, Instant now) {
   section.open = 1;
   section.to = {.group = group, .at = now};
   section.attempt_timeout = engine_.settings_.attempt_timeout;
-  section.drawn = engine_.drawn_;
   section.calls.header = {.epoch = UINT64_MAX,
                           .group = group,
                           .policy = static_cast<uint8_t>(engine_.settings_.options.policy)};
   section.least_patience = Duration::max();
   section.most_patience = {};
-  section.room = {};
+  section.least_age = Duration::max();
+  section.windows = {};
   // The ring bounds the memory of these reads.
   section.checked = way ? nullptr : engine_.walker_.checks().begin_read(/*bytes=*/0);
   if (!way) {
@@ -273,28 +308,22 @@ Section* FlatCalls::open_section(GroupId group, walk::Move move, Instant now) {
   return &section;
 }
 
-bool FlatCalls::has_room(Section& section, const FlatCall& call) {
-  const bool is_write = call.is_write();
-  std::optional<uint32_t>& room = section.room[is_write ? 1 : 0];
-  if (!room) {
-    const bool may_enter =
-        !is_write ||
-        (engine_.fence_ == 0 && !engine_.abandoned_writes_.are_too_many_at(section.to.group));
-    room = may_enter ? engine_.windows_.room({section.to.group, is_write}) : 0;
-  }
-  if (section.calls.count_of(is_write) == *room) return false;
-  return !is_write || engine_.take_room_for_write(
-                          call.value.size() + call.if_value.value_or("").size(), section.to.server);
+bool FlatCalls::may_leave(Section& section, const FlatSlot& slot, FlatCall& write,
+                          RequestId& made_id) {
+  const size_t bytes = write.value.size() + write.if_value.value_or("").size();
+  return engine_.fence_ == 0 && !engine_.abandoned_writes_.are_too_many_at(section.to.group) &&
+         engine_.take_room_for_write(bytes, section.to.server) &&
+         identify(section, slot, write, made_id);
 }
 
-// Gives a write its nonce and its request ID. False if the cluster's time is in question.
+// Gives a write its request ID. False if the cluster's time is in question.
 bool FlatCalls::identify(Section& section, const FlatSlot& slot, FlatCall& call,
                          RequestId& made_id) {
   Discovery& discovery = engine_.discovery_;
   CallHeader& header = section.calls.header;
   if (slot.makes_request_id) {
     if (!discovery.is_sure_of_time()) return false;
-    made_id = make_request_id(discovery.cluster_time(), engine_.random_, section.drawn);
+    made_id = make_request_id(discovery.cluster_time(), engine_.random_, engine_.drawn_);
     call.caller_id = bytes_of(made_id);
   } else if (call.caller_id.empty()) {
     OpenWrite& first = section.first_number;
@@ -312,9 +341,8 @@ bool FlatCalls::identify(Section& section, const FlatSlot& slot, FlatCall& call,
     call.sequence = first.session->next_sequence++;
     call.created_ms = to_unix_ms(first.created);
   }
-  const uint64_t serial = engine_.pending_calls_.serial_of(slot.on_wire);
-  call.nonce = PendingCall::nonce_of(serial, section.drawn);
   if (write_observer != nullptr) {
+    const uint64_t serial = engine_.pending_calls_.serial_of(slot.on_wire);
     const uint64_t session = call.caller_id.empty() ? header.session : 0;
     write_observer->note_attempt({&engine_, serial},
                                  {call.caller_id, session, call.sequence, call.nonce});
@@ -326,6 +354,7 @@ void FlatCalls::post(Section& section) {
   OutgoingCalls& calls = section.calls;
   if (!calls.bytes.empty()) {
     calls.header.timeout_ms = stated_ms(section.least_patience);
+    calls.header.age_ms = std::min<uint32_t>(least_age_ms(section.least_age), CallHeader::kLongestMs);
     sections_.set_timer(section, section.to.at + section.least_patience);
   }
   if (section.checked != nullptr) {
@@ -336,7 +365,7 @@ void FlatCalls::post(Section& section) {
     for (const bool is_write : {false, true}) {
       const uint32_t count = calls.count_of(is_write);
       if (count == 0) continue;
-      const uint32_t demand = engine_.windows_.enter_new({section.to.group, is_write}, count);
+      const uint32_t demand = engine_.windows_.take_demand(*section.window_of(is_write), count);
       calls.header.demand = sum_of_demands(calls.header.demand, demand);
     }
     engine_.walker_.shipper().note_shipped(calls.server, calls.header, calls.reads, calls.writes);

@@ -7,8 +7,6 @@
 #include <vector>
 
 #include "base/keys.h"
-#include "walk/continuation.h"
-#include "walk/operation.h"
 
 namespace roamtree::client {
 namespace {
@@ -60,13 +58,11 @@ void RecentOutages::add(const pb::Outage& outage, Instant now) {
   if (entries_.size() > kMostEntries) entries_.pop_back();
 }
 
-std::string RecentOutages::describe_for(const Call& call, Instant since) const {
-  if (entries_.empty() || entries_.front().heard_at < since) return "";
-  pb::Continuation request;
-  call.describe(request);
+std::string RecentOutages::describe_for(Position at, bool is_write, Instant since) const {
+  if (!has_any_since(since)) return "";
   for (const auto& [outage, heard_at] : entries_) {
-    if (heard_at >= since && (walk::changes_state(request) ? outage.writes() : outage.reads()) &&
-        walk::position_of(request).within(outage.ranges(0).low(), outage.ranges(0).high())) {
+    if (heard_at >= since && (is_write ? outage.writes() : outage.reads()) &&
+        at.within(outage.ranges(0).low(), outage.ranges(0).high())) {
       return describe(outage);
     }
   }

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "base/clock.h"
-#include "client/call.h"
+#include "base/keys.h"
 #include "proto/walk.pb.h"
 
 namespace roamtree::client {
@@ -24,9 +24,12 @@ std::string name_of(pb::Outage::Cause cause);
 class RecentOutages {
  public:
   void add(const pb::Outage& outage, Instant now);
-  // Describes the latest outage that concerns the call's present request and was heard of at or
-  // after `since`. Returns "" if there is none.
-  std::string describe_for(const Call& call, Instant since) const;
+  bool has_any_since(Instant since) const {
+    return !entries_.empty() && entries_.front().heard_at >= since;
+  }
+  // Describes the latest outage that concerns such a request and was heard of at or after `since`.
+  // Returns "" if there is none.
+  std::string describe_for(Position at, bool is_write, Instant since) const;
 
  private:
   struct Entry {

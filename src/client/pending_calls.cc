@@ -5,6 +5,7 @@
 
 #include "balance/latencies.h"
 #include "base/prefetch.h"
+#include "client/sections.h"
 
 namespace roamtree::client {
 namespace {
@@ -77,17 +78,20 @@ FlatSlot& PendingCalls::add_flat(GivingUp::Label label) {
   slot.on_wire = unnamed;
   slot.makes_request_id = false;
   slot.has_label = label != GivingUp::Label{};
-  if (slot.has_label) {
-    flat_labels_.resize(slots_.size());
-    flat_labels_[index_of(slot)] = label;
-  }
+  if (slot.has_label) note_of(slot).label = label;
   return slot;
+}
+
+FlatSlot* PendingCalls::find_held(uint64_t serial) {
+  FlatSlot& slot = flat_slots_[serial & (slots_.size() - 1)];
+  const bool is_held = slot.section != nullptr && slot.section->is_holding;
+  return is_held && serial_of(slot.on_wire) == serial ? &slot : nullptr;
 }
 
 PendingCall& PendingCalls::inflate(FlatSlot& slot, std::unique_ptr<Call> call) {
   PendingCall& pending = add_object(serial_of(slot.on_wire), std::move(call));
   pending.timeout = slot.timeout;
-  if (slot.has_label) pending.label = flat_labels_[index_of(slot)];
+  if (slot.has_label) pending.label = note_of(slot).label;
   slot = {};
   return pending;
 }
@@ -96,7 +100,7 @@ void PendingCalls::for_each_flat(absl::FunctionRef<void(FlatSlot&, GivingUp::Lab
   if (size_ == objects_) return;
   for (FlatSlot& slot : flat_slots_) {
     if (slot.is_open())
-      use(slot, slot.has_label ? flat_labels_[index_of(slot)] : GivingUp::Label{});
+      use(slot, slot.has_label ? note_of(slot).label : GivingUp::Label{});
   }
 }
 
@@ -122,8 +126,7 @@ bool PendingCalls::can_halve() const {
 void PendingCalls::resize(size_t places) {
   auto objects = std::exchange(slots_, decltype(slots_)(places));
   auto flat_slots = std::exchange(flat_slots_, decltype(flat_slots_)(places));
-  const auto labels = std::exchange(flat_labels_, {});
-  if (!labels.empty()) flat_labels_.resize(places);
+  const auto notes = std::exchange(flat_notes_, {});
   is_taken_ = decltype(is_taken_)(places);
   for (size_t old = 0; old < objects.size(); old++) {
     FlatSlot& slot = flat_slots[old];
@@ -132,7 +135,7 @@ void PendingCalls::resize(size_t places) {
         (slot.is_open() ? serial_of(slot.on_wire) : objects[old]->serial) & (places - 1);
     is_taken_[at] = true;
     slots_[at] = std::move(objects[old]);
-    if (!labels.empty()) flat_labels_[at] = labels[old];
+    if (slot.has_label || slot.has_waited) note_of(flat_slots_[at]) = notes[old];
     flat_slots_[at] = std::move(slot);
   }
 }
@@ -158,7 +161,10 @@ bool PendingCalls::is_foreign(uint64_t on_wire) {
   const PendingCall* pending = slot_of(serial).get();
   const bool is_yet_to_come = ((serial - next_serial_) & kMask) < kMask / 2;
   const FlatSlot& slot = flat_slot_of(on_wire);
-  if (slot.is_open() && (serial_of(slot.on_wire) & kMask) == serial) return true;
+  if (slot.is_open() && (serial_of(slot.on_wire) & kMask) == serial) {
+    // It may be the name of an attempt that has been refused.
+    return (slot.on_wire ^ on_wire) > PendingCall::kAttemptMask || !slot.has_waited;
+  }
   return is_yet_to_come || (pending != nullptr && (pending->serial & kMask) == serial);
 }
 

@@ -19,7 +19,16 @@ Section& Sections::add() {
   Section& section = *spare_.back();
   spare_.pop_back();
   section.calls.bytes.clear();
+  section.is_holding = false;
   return section;
+}
+
+Section& Sections::holding() {
+  if (holding_ == nullptr || holding_->calls.bytes.size() >= OutgoingCalls::kFullBytes) {
+    holding_ = &add();
+    holding_->is_holding = true;
+  }
+  return *holding_;
 }
 
 void Sections::set_timer(Section& section, Instant due) {
@@ -31,6 +40,7 @@ void Sections::note_ended(Section& section, uint32_t count) {
   section.open -= count;
   if (section.open > 0) return;
   if (section.first_number.uses_session) sessions_.close(section.first_number);
+  if (&section == holding_) holding_ = nullptr;
   section.due = kNever;
   if (spare_.size() >= kMostSectionsKept) std::string().swap(section.calls.bytes);
   spare_.push_back(&section);

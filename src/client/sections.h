@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "client/pending_calls.h"
+#include "client/windows.h"
 #include "net/section.h"
 #include "walk/environment.h"
 
@@ -32,27 +33,33 @@ struct OutgoingCalls {
 struct Section {
   // Its calls that are still flat.
   uint32_t open = 0;
+  // It never leaves, and only keeps the bytes of calls that wait for their windows, of any group.
+  bool is_holding = false;
   // Set if it does not leave, and its reads wait for checks of the client's own mirrors instead.
   // Then `to` has only a group and a time.
   walk::CheckedRead* checked = nullptr;
   // Its `is_write` means nothing, since reads and writes share a section.
   PendingCall::Destination to;
-  // When its calls become objects, which have timers of their own.
+  // For reads and for writes. Each is null until a call has needed it.
+  std::array<Windows::Window*, 2> windows{};
+  // When its calls become objects, which have timers of their own. If it is holding them, when the
+  // first has waited too long.
   Instant due = kNever;
   // As in a PendingCall.
   Duration attempt_timeout{};
-  // What its calls are named by.
-  uint64_t drawn = 0;
   // Holds a number of the session that is below those of all its writes, so that none of them is
   // acknowledged. Its date is theirs.
   OpenWrite first_number;
   OutgoingCalls calls;
 
   // The rest is of use only until it is posted: how long its least and its most patient call wait
-  // for this attempt, and the places in the windows for reads and for writes.
+  // for this attempt, and for how long its youngest call has waited.
   Duration least_patience{};
   Duration most_patience{};
-  std::array<std::optional<uint32_t>, 2> room;
+  Duration least_age{};
+
+  bool is_shipped() const { return checked == nullptr && !is_holding; }
+  Windows::Window* window_of(bool is_write) const { return windows[is_write ? 1 : 0]; }
 };
 
 class Sections {
@@ -61,6 +68,8 @@ class Sections {
 
   // The section stays where it is until all that it counts as open have ended.
   Section& add();
+  // A holding section that has room. A call must be put in it at once.
+  Section& holding();
   void set_timer(Section& section, Instant due);
   void note_ended(Section& section, uint32_t count);
 
@@ -76,6 +85,7 @@ class Sections {
   std::vector<std::unique_ptr<Section>> all_;
   // The one that ended last is used first, while it is in the processor's cache.
   std::vector<Section*> spare_;
+  Section* holding_ = nullptr;
   Instant next_due_ = kNever;
 };
 

@@ -1,5 +1,5 @@
 // Congestion windows: how many attempts a client may have out at each group, and the calls that
-// wait their turn. See journal/window.md.
+// wait their turn. See journal/window.md and journal/flat-waiting.md.
 //
 // An overworked server that took all it was sent would answer later than its callers wait, and
 // their retries would keep it so. Instead it marks its replies while it has a standing queue
@@ -8,22 +8,26 @@
 // Latency alone narrows nothing, but a queue on the link counts as a mark (transit.h). Reads and
 // writes have separate windows, so that neither waits behind the other.
 //
-// A queue that keeps growing is a surge at first, and is waited out. Once it has grown for longer
-// than a surge lasts, or holds more than a surge's worth of calls, it is an overload: from then on,
-// and for as long as there is an excess, calls are refused after a short wait. An overloaded
-// cluster keeps moving its ranges, so meanwhile no other queue is given a whole surge. A queue that
-// only stands or drains is never refused. One that is too long only for some calls' short timeouts
-// is an overload only to the calls that are no more patient than those.
+// What becomes of the calls that wait is judged for all windows together, since a busy cluster
+// keeps moving its ranges. It depends on the *backlog*: how much earlier the oldest call of a
+// congested window came than its newest. A burst has none, however long it takes to serve.
+//
+//  - While the backlog is brief, or the queues are no longer growing, the oldest call goes first.
+//  - Otherwise there is a *surge*. The newest call goes first, since it can still be in time, until
+//    the oldest has used half of its timeout. None is refused.
+//  - Once the queues have grown so for longer than a surge lasts, there is an *overload*. The
+//    newest call goes first, and the rest are refused after a short wait, until few are. A backlog
+//    that is too long only for short timeouts is an overload only to calls with such timeouts.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 #include <absl/functional/function_ref.h>
 
-#include <algorithm>
-#include <map>
+#include <cstdint>
 #include <optional>
-#include <utility>
+#include <tuple>
 #include <vector>
 
 #include "base/clock.h"
@@ -35,11 +39,12 @@ struct WindowSettings {
   // A window starts at the first width, and never gets narrower than the second.
   float first_width = 16;
   float least_width = 4;
-  // A queue may grow for this long, which is time enough to spread its range. It may hold the calls
-  // of this long, or of three quarters of their timeout if that is less.
+  // Up to this backlog, the order of arrival gives the shortest of longest waits.
+  Duration brief_backlog = 500ms;
+  // Time enough to spread a range.
   Duration surge = 3s;
-  // In an overload, it holds those of this long.
-  Duration overload_wait = 20ms;
+  // In an overload, a window holds the calls of this long.
+  Duration overload_wait = 40ms;
 };
 
 class Windows {
@@ -59,108 +64,104 @@ class Windows {
 
   // One attempt, which its caller may have abandoned by the time that it comes up.
   struct Ticket {
+    // No call passes one of a lower rank. Callers' priorities would be ranks beside kOrdinary.
+    static constexpr uint64_t kCancellation = 0;
+    static constexpr uint64_t kOrdinary = UINT64_MAX - 1;
+
+    // A write that keeps its sequence number while it waits (client/request_id.h) has that for its
+    // rank: a home may refuse all of a session's later writes until the oldest has ended, and their
+    // retries would keep it out of the window for ever.
+    uint64_t rank = kOrdinary;
+    // A call that is tried again keeps its number, and so its place.
     uint64_t serial = 0;
     uint64_t attempt = 0;
-    // The sequence number that a write keeps while it waits (client/request_id.h), if any. Such
-    // writes go first, lowest number first: a home may refuse all of a session's later writes until
-    // the oldest has ended, and their retries would keep it out of the window for ever.
-    std::optional<uint64_t> held_sequence;
-    // Whether this is its request's first attempt.
-    bool is_new = false;
     Duration timeout = Duration::max();
-    // Since when the call has waited, if that is longer than this attempt. A retry at the head of a
-    // queue would otherwise hide its backlog.
+    // When the call began. A retry at the head of a queue would otherwise hide its backlog.
     Instant began_at = kNever;
-    // Set by `next`: the call should be refused for overload.
-    bool refused = false;
+
+    bool operator<(const Ticket& other) const {
+      return std::tie(rank, serial) < std::tie(other.rank, other.serial);
+    }
+  };
+
+  // A ticket that need wait no longer. Unless it is refused for overload, it may enter at once.
+  struct Called {
+    Ticket ticket;
+    bool is_refused = false;
+  };
+
+  // Only Windows looks inside. A reference to one is good for ever.
+  struct Window {
+    float width = 0;
+    uint32_t out = 0;
+    // Those that no attempt has stated yet.
+    uint32_t new_calls = 0;
+    uint32_t refusals = 0;
+    absl::btree_set<Ticket> queue;
+    Instant newest_came_at{};
+    Instant narrowed_at{};
+    Instant marked_at{};
+    Key key;
+
+    bool has_room() const { return static_cast<float>(out) < width; }
+    // Zero for a group that marks nothing. That is away, and not overloaded.
+    Duration backlog(Instant now) const;
   };
 
   explicit Windows(const WindowSettings& settings) : settings_(settings) {}
 
-  // Takes a place in the window, and returns how many new calls this attempt stands for
-  // (Continuation.demand). Or else queues the ticket, and returns nothing.
-  std::optional<uint32_t> enter(Key key, const Ticket& ticket, Instant now);
-  void leave(Key key) { window_of(key).out--; }
+  Window& window_of(Key key);
+  // Either `enter` or `queue` follows. A call is new at the first attempt of a request.
+  bool has_room_for(const Window& window, uint64_t serial) const {
+    return window.has_room() && (window.queue.empty() || serial == called_);
+  }
+  static void enter(Window& window, bool is_new) {
+    window.out++;
+    window.new_calls += is_new ? 1 : 0;
+  }
+  void queue(Window& window, Ticket ticket, bool is_new, Instant now);
+  // How many new calls some attempts stand for, which have just entered (Continuation.demand).
+  uint32_t take_demand(Window& window, uint32_t attempts);
+
   // Before leaving: an attempt that left at `sent_at` has been answered.
-  void answered(Key key, Instant sent_at, bool marked, Instant now);
-  // For calls that come together. So many may enter at once, and `enter_new` then takes the places
-  // of some that are new. It returns their demand.
-  uint32_t room(Key key);
-  uint32_t enter_new(Key key, uint32_t count);
-  // Does `answered` and `leave` for each of several attempts.
-  void leave_answered(Key key, Instant sent_at, bool marked, Instant now, uint32_t count);
-  // The next ticket that need wait no longer. Unless it is refused, it may enter at once.
-  std::optional<Ticket> next(Instant now);
+  void answered(Window& window, Instant sent_at, bool marked, Instant now) const;
+  void leave(Key key) { window_of(key).out--; }
+  // Does both for each of several attempts.
+  void leave_answered(Window& window, Instant sent_at, bool marked, Instant now,
+                      uint32_t count) const;
+
+  std::optional<Called> next(Instant now);
   bool has_room_for_queued() const;
   // Takes the tickets of which that is true out of the group's queues, in their order.
   std::vector<Ticket> recall(GroupId group, absl::FunctionRef<bool(const Ticket&)> has_moved);
 
  private:
-  struct Queued {
-    Ticket ticket;
-    Instant since;
-  };
-  // For how long a queue has grown steadily, both in its length and in its backlog. The queue of
-  // callers who each wait for an answer cannot do that.
-  struct Growth {
-    Instant noted_at{};
-    size_t length = 0;
-    Duration backlog{};
-    Duration lasted{};
-
-    void note(size_t new_length, Duration new_backlog, Instant now);
-  };
-  struct Overload {
-    Instant until{};
-    // Calls with a longer timeout are not refused.
-    Duration longest_timeout{};
-
-    // Zero once it is over.
-    Duration reach(Instant now) const { return now < until ? longest_timeout : Duration{}; }
-    void extend(Duration timeout, Duration length, Instant now) {
-      *this = {now + length, std::max(reach(now), timeout)};
-    }
-  };
-  struct Window {
-    float width = 0;
-    uint32_t out = 0;
-    Instant narrowed_at{};
-    // By held sequence number, and then by serial number, so that a call that is tried again does
-    // not lose its place.
-    std::map<std::pair<uint64_t, uint64_t>, Queued> queue;
-    Instant newest_came_at{};
-    // Since an attempt last entered.
-    uint32_t new_calls = 0;
-    uint32_t refusals = 0;
-
-    Instant marked_at{};
-    Overload overload;
-    // When its backlog was last looked at, and what that was, if the window was congested then.
-    Instant reviewed_at{};
-    std::optional<Duration> reviewed_backlog;
-    Growth growth;
-
-    bool has_room() const { return static_cast<float>(out) < width; }
-  };
-
-  Window& window_of(Key key);
-  static uint32_t take_places(Window& window, uint32_t count);
-  void answered(Window& window, Instant sent_at, bool marked, Instant now) const;
-  void review_total(Instant now);
-  bool must_refuse_first(Window& window, Instant now);
+  std::optional<Called> next_in(Window& window, Instant now);
+  void review(Instant now);
 
   const WindowSettings settings_;
-  absl::flat_hash_map<Key, Window> windows_;
-  absl::btree_set<Key> queueing_;
+  absl::node_hash_map<Key, Window> windows_;
+  absl::btree_map<Key, Window*> queueing_;
   // The call that `next` last gave, which does not go to the back of the queue.
   uint64_t called_ = 0;
-  // The latest of all the windows'.
-  Overload overload_;
-  // How many calls were queued in all windows at the last count, and whether that was fewer than at
-  // the one before. No overload begins while it is, since the cluster is catching up.
-  Instant counted_at_{};
-  size_t total_queued_ = 0;
-  bool is_draining_ = false;
+  // Where `next` goes on. It has looked at the windows before this one since it last gave nothing.
+  Key cursor_{};
+
+  // As of the last review: the longest backlog, and the calls in all queues.
+  Instant reviewed_at_{};
+  Duration backlog_{};
+  size_t queued_ = 0;
+  // Since the backlog was last brief: the most calls that have been queued, for how long that has
+  // been rising, and whether it rose in the last review.
+  size_t most_queued_ = 0;
+  Duration surged_for_{};
+  bool is_surging_ = false;
+  // The attempts and the refusals since the last review.
+  uint64_t sent_ = 0;
+  uint64_t refused_ = 0;
+  // Until then, there is an overload for the calls whose timeouts are no longer than this.
+  Instant overloaded_until_{};
+  Duration longest_refused_timeout_{};
 };
 
 }  // namespace roamtree::client
