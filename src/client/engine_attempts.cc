@@ -347,7 +347,8 @@ PendingCall* Engine::find_queued(const Windows::Ticket& ticket) {
 
 void Engine::attempt_queued_calls() {
   const Instant now = clock_.now();
-  for (size_t count = 0; const std::optional<Windows::Called> called = windows_.next(now); count++) {
+  for (size_t count = 0; const std::optional<Windows::Called> called = windows_.next(now);
+       count++) {
     if (count % kLaunchesPerReading == 0) clock_.begin_batch();
     if (flat_calls_.take_turn(*called, now)) continue;
     PendingCall* pending = find_queued(called->ticket);

@@ -354,7 +354,8 @@ void FlatCalls::post(Section& section) {
   OutgoingCalls& calls = section.calls;
   if (!calls.bytes.empty()) {
     calls.header.timeout_ms = stated_ms(section.least_patience);
-    calls.header.age_ms = std::min<uint32_t>(least_age_ms(section.least_age), CallHeader::kLongestMs);
+    calls.header.age_ms =
+        std::min<uint32_t>(least_age_ms(section.least_age), CallHeader::kLongestMs);
     sections_.set_timer(section, section.to.at + section.least_patience);
   }
   if (section.checked != nullptr) {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/probes.h"
 #include "client/engine.h"
 #include "client/testing.h"
 #include "tree/rows.h"
@@ -225,6 +226,122 @@ TEST_F(Flat, CallsBeyondTheWindowWaitAndThenLeaveTogether) {
   for (const Sent& attempt : first) answer(attempt, {.status = pb::Reply::NO});
   EXPECT_THAT(sent_within(5ms), SizeIs(8));
   EXPECT_THAT(network.headers, SizeIs(2));
+}
+
+// Its first window is full of lookups that are never answered.
+class FullWindow : public Flat {
+ protected:
+  FullWindow() {
+    for (int index = 0; index < 16; index++) engine.get("a", {}, [](const Result&) {});
+    first = sent();
+  }
+
+  static uint64_t objects_made() {
+    uint64_t count = 0;
+    for (const auto& [name, hits] : Probe::counts()) {
+      if (name.starts_with("client: a flat call became an object")) count += hits;
+    }
+    return count;
+  }
+
+  std::vector<Sent> first;
+  const uint64_t objects_before = objects_made();
+};
+
+TEST_F(FullWindow, ACallWaitsFlatAndStatesItsAge) {
+  engine.get("b", {}, keep());
+  EXPECT_THAT(sent_within(80ms), IsEmpty());
+  answer(first[0], {});
+  const Sent attempt = sent().at(0);
+  EXPECT_EQ(attempt.continuation.age_ms(), 70);
+  answer(attempt, {.value = "found"});
+  EXPECT_EQ(results.at(0).value, "found");
+  EXPECT_EQ(objects_made(), objects_before);
+}
+
+TEST_F(FullWindow, EachCallThatWaitsIsRefusedFlatAtItsOwnDeadline) {
+  engine.get("b", {.timeout = 50ms}, keep());
+  engine.scan({.from = "c", .timeout = 20ms}, keep());
+  sent_within(19ms);
+  EXPECT_THAT(results, IsEmpty());
+  sent_within(1ms);
+  EXPECT_THAT(results, SizeIs(1));
+  sent_within(30ms);
+  EXPECT_EQ(results.at(1).outcome, Outcome::kRefused);
+  EXPECT_THAT(results[1].message, ::testing::HasSubstr("try again"));
+  answer(first[0], {});
+  EXPECT_THAT(sent(), IsEmpty());
+  EXPECT_EQ(objects_made(), objects_before);
+}
+
+TEST_F(FullWindow, TheWaitCountsAgainstTheTimeoutOfAnAttempt) {
+  engine.get("b", {.timeout = 100ms}, keep());
+  sent_within(60ms);
+  answer(first[0], {});
+  EXPECT_EQ(sent().at(0).continuation.timeout_ms(), 40);
+  sent_within(40ms);
+  EXPECT_THAT(results, SizeIs(1));
+}
+
+TEST_F(FullWindow, ACallThatWaitsFollowsItsKey) {
+  engine.get("x", {}, keep());
+  sent_within(5ms);
+  tell_route({"m", ""}, {GroupId{2}, 7});
+  EXPECT_EQ(sent_within(5ms).at(0).continuation.group(), 2);
+  EXPECT_EQ(objects_made(), objects_before);
+}
+
+TEST_F(FullWindow, ACallThatWaitsAndIsGivenUpNeverLeaves) {
+  const GivingUp::Label label{this, 1};
+  engine.label_next_call(label);
+  engine.get("b", {}, keep());
+  sent();
+  engine.give_up_labelled(label);
+  sent();
+  EXPECT_EQ(results.at(0).outcome, Outcome::kRefused);
+  answer(first[0], {});
+  EXPECT_THAT(sent_within(5ms), IsEmpty());
+}
+
+TEST_F(FullWindow, AWriteThatIsRefusedForOverloadIsRepeatedFlatUnderANewName) {
+  engine.put("b", "v", {.if_value = "old"}, keep());
+  const Sent refused = sent_within(5ms).at(0);
+  answer(refused, {.status = pb::Reply::OVERLOADED});
+  const Sent repeat = sent_within(5ms).at(0);
+  EXPECT_EQ(repeat.continuation.write().if_value(), "old");
+  EXPECT_EQ(repeat.continuation.write().nonce(), refused.continuation.write().nonce());
+  EXPECT_EQ(engine.counters().retries, 1);
+
+  // The earlier attempt's refusal says nothing of this one.
+  answer(refused, {.status = pb::Reply::OVERLOADED});
+  EXPECT_THAT(sent_within(5ms), IsEmpty());
+  EXPECT_EQ(objects_made(), objects_before);
+  engine.abandon_calls();
+  EXPECT_EQ(results.at(0).outcome, Outcome::kUnknown);
+}
+
+TEST_F(Flat, AWriteThatIsAlwaysRefusedBacksOffAndIsNeverInDoubt) {
+  engine.insert("b", "v", {.make_request_id = true}, keep());
+  while (results.empty()) {
+    for (const Sent& attempt : sent_within(1ms)) answer(attempt, {.status = pb::Reply::OVERLOADED});
+  }
+  EXPECT_EQ(results[0].outcome, Outcome::kRefused);
+  EXPECT_THAT(results[0].message, ::testing::HasSubstr("overloaded"));
+  EXPECT_LT(engine.counters().retries, 25);
+}
+
+TEST_F(Flat, AWriteThatWaitsStillWaitsForTheCancellationOfAnEarlierOne) {
+  engine.put("seat", "alice", {.timeout = 10ms}, keep());
+  for (int index = 0; index < 15; index++) engine.put("other", "v", {}, keep());
+  engine.put("seat", "bob", {}, keep());
+  const std::vector<Sent> first = sent_within(20ms);
+  ASSERT_THAT(first, SizeIs(16));
+  for (size_t index = 1; index < first.size(); index++) answer(first[index], {});
+  const std::vector<Sent> later = sent_within(20ms);
+  ASSERT_THAT(later, SizeIs(1));
+  EXPECT_EQ(later[0].continuation.write().kind(), pb::Write::CANCEL);
+  answer(later[0], {});
+  EXPECT_EQ(sent_within(100ms).at(0).continuation.write().value(), "bob");
 }
 
 TEST_F(Flat, AnAnswerFromAnEarlierEraOrForACopyIsNotBelieved) {

@@ -99,8 +99,7 @@ PendingCall& PendingCalls::inflate(FlatSlot& slot, std::unique_ptr<Call> call) {
 void PendingCalls::for_each_flat(absl::FunctionRef<void(FlatSlot&, GivingUp::Label)> use) {
   if (size_ == objects_) return;
   for (FlatSlot& slot : flat_slots_) {
-    if (slot.is_open())
-      use(slot, slot.has_label ? note_of(slot).label : GivingUp::Label{});
+    if (slot.is_open()) use(slot, slot.has_label ? note_of(slot).label : GivingUp::Label{});
   }
 }
 

@@ -156,10 +156,10 @@ class Windows {
   size_t most_queued_ = 0;
   Duration surged_for_{};
   bool is_surging_ = false;
-  // The attempts and the refusals since the last review.
+  // The attempts and the refusals since the overload was last judged.
   uint64_t sent_ = 0;
   uint64_t refused_ = 0;
-  // Until then, there is an overload for the calls whose timeouts are no longer than this.
+  // At least until then, there is an overload for the calls whose timeouts are no longer than this.
   Instant overloaded_until_{};
   Duration longest_refused_timeout_{};
 };

@@ -13,11 +13,23 @@ constexpr Duration kRoundTrip = 10ms;
 class WindowsTest : public testing::Test {
  protected:
   void call(int count) {
-    while (count-- > 0) enter({.serial = next_serial++, .is_new = true, .timeout = timeout});
+    while (count-- > 0) enter({.serial = next_serial++, .timeout = timeout}, /*is_new=*/true);
   }
 
-  void enter(const Windows::Ticket& ticket) {
-    const std::optional<uint32_t> stated = windows.enter(busy, ticket, now);
+  // Returns the attempt's demand, unless it must wait.
+  std::optional<uint32_t> try_enter(Windows::Key key, const Windows::Ticket& ticket,
+                                    bool is_new = false) {
+    Windows::Window& window = windows.window_of(key);
+    if (!windows.has_room_for(window, ticket.serial)) {
+      windows.queue(window, ticket, is_new, now);
+      return std::nullopt;
+    }
+    Windows::enter(window, is_new);
+    return windows.take_demand(window, 1);
+  }
+
+  void enter(const Windows::Ticket& ticket, bool is_new = false) {
+    const std::optional<uint32_t> stated = try_enter(busy, ticket, is_new);
     if (!stated) return;
     out++;
     demand += static_cast<int>(*stated);
@@ -27,15 +39,19 @@ class WindowsTest : public testing::Test {
   // A round trip passes, and all attempts are answered. Returns how many then leave the queue.
   int answer(bool marked) {
     const Instant sent_at = std::exchange(now, now + kRoundTrip);
-    for (; out > 0; out--, served++) {
-      windows.answered(busy, sent_at, marked, now);
-      windows.leave(busy);
-    }
+    windows.leave_answered(windows.window_of(busy), sent_at, marked, now, out);
+    served += std::exchange(out, 0);
     now += 1ns;
-    while (auto ticket = windows.next(now)) {
-      ticket->is_new = false;
-      if (ticket->refused) longest_refused = std::max(longest_refused, ticket->timeout);
-      ticket->refused ? void(refused++) : enter(*ticket);
+    while (const auto called = windows.next(now)) {
+      const Duration waited = now - called->ticket.began_at;
+      longest_wait = std::max(longest_wait, waited);
+      if (called->is_refused) {
+        longest_refused = std::max(longest_refused, called->ticket.timeout);
+        refused++;
+      } else {
+        prompt += waited < 2 * kRoundTrip ? 1 : 0;
+        enter(called->ticket);
+      }
     }
     return out;
   }
@@ -52,6 +68,9 @@ class WindowsTest : public testing::Test {
   Instant now = Instant{} + 1h;
   Duration timeout = 10s;
   Duration longest_refused{};
+  Duration longest_wait{};
+  // Those that left the queue at their first chance.
+  int prompt = 0;
   uint64_t next_serial = 1;
   int out = 0;
   int served = 0;
@@ -62,15 +81,23 @@ class WindowsTest : public testing::Test {
 
 TEST_F(WindowsTest, ACallThatIsTriedAgainGoesBeforeLaterOnes) {
   call(100);
-  EXPECT_FALSE(windows.enter(kBusy, {.serial = 3, .attempt = 2}, now));
+  EXPECT_FALSE(try_enter(kBusy, {.serial = 3, .attempt = 2}));
   windows.leave(kBusy);
-  EXPECT_EQ(windows.next(now)->serial, 3);
+  EXPECT_EQ(windows.next(now)->ticket.serial, 3);
+}
+
+TEST_F(WindowsTest, ALaterAttemptTakesThePlaceOfAnEarlierOnesTicket) {
+  call(17);
+  EXPECT_FALSE(try_enter(kBusy, {.serial = 17, .attempt = 2}));
+  windows.leave(kBusy);
+  EXPECT_EQ(windows.next(now)->ticket.attempt, 2);
+  EXPECT_FALSE(windows.next(now));
 }
 
 TEST_F(WindowsTest, AFullOneHoldsUpNoOtherGroupAndNoOtherKind) {
   call(100);
-  EXPECT_TRUE(windows.enter({GroupId{2}}, {.serial = 101}, now));
-  EXPECT_TRUE(windows.enter({.group = kBusy.group, .writes = true}, {.serial = 102}, now));
+  EXPECT_TRUE(try_enter({GroupId{2}}, {.serial = 101}));
+  EXPECT_TRUE(try_enter({.group = kBusy.group, .writes = true}, {.serial = 102}));
 }
 
 TEST_F(WindowsTest, DoublesEachRoundTripWhileTheHomeKeepsUp) {
@@ -98,8 +125,7 @@ TEST_F(WindowsTest, NarrowsOnceHoweverLongTheRoundTrip) {
   call(1000);
   for (const Instant sent_at = now; out > 0; out--) {
     now += 50ms;
-    windows.answered(kBusy, sent_at, true, now);
-    windows.leave(kBusy);
+    windows.leave_answered(windows.window_of(kBusy), sent_at, true, now, 1);
   }
   EXPECT_EQ(answer(false), 12);
 }
@@ -115,12 +141,58 @@ TEST_F(WindowsTest, WaitsOutASurgeButRefusesLastingOverload) {
   EXPECT_EQ(served - served_before, 400);
 }
 
-TEST_F(WindowsTest, ASlightOverloadIsRefusedBeforeItsCallsWaitForSeconds) {
-  offer(4, 200ms);
-  offer(5, 3s);
+TEST_F(WindowsTest, ABriefBacklogIsServedInOrder) {
+  offer(8, 900ms);
+  offer(0, 1s);
+  EXPECT_EQ(queued(), 0);
+  EXPECT_LT(longest_wait, 1s);
+  EXPECT_LT(prompt, 40);
+}
+
+TEST_F(WindowsTest, InASurgeAndAnOverloadTheCallsThatAreServedAreInTime) {
+  offer(8, 1500ms);
+  served = prompt = 0;
+  offer(8, 10s);
+  EXPECT_GT(prompt, served * 99 / 100);
+  longest_wait = {};
+  offer(8, 1s);
+  EXPECT_LT(longest_wait, 100ms);
+}
+
+TEST_F(WindowsTest, TheNewestCallsOfASurgeCostTheOldestNoTimeout) {
+  timeout = 3s;
+  offer(6, 4s);
+  offer(2, 10s);
   EXPECT_EQ(refused, 0);
-  offer(5, 1s);
+  EXPECT_EQ(queued(), 0);
+  EXPECT_LT(longest_wait, timeout * 3 / 4);
+}
+
+TEST_F(WindowsTest, TheNewestCallPassesNoCancellationAndNoHeldSequenceNumber) {
+  offer(20, 5s);
+  call(20);
+  try_enter(kBusy, {.rank = 9, .serial = 2, .began_at = now - 1ms});
+  try_enter(kBusy, {.rank = 8, .serial = 3, .began_at = now - 1ms});
+  try_enter(kBusy, {.rank = Windows::Ticket::kCancellation, .serial = 4, .began_at = now - 1ms});
+  windows.leave(kBusy);
+  for (const uint64_t serial : {4, 3, 2}) EXPECT_EQ(windows.next(now)->ticket.serial, serial);
+}
+
+TEST_F(WindowsTest, ASlightOverloadIsRefusedInTheEnd) {
+  offer(5, 5s);
+  EXPECT_EQ(refused, 0);
+  offer(5, 2s);
   EXPECT_LT(queued(), 100);
+}
+
+TEST_F(WindowsTest, AnOverloadEndsThoughAFewCallsStillWaitLong) {
+  offer(20, 5s);
+  for (int spell = 0; spell < 6; spell++) {
+    refused = 0;
+    offer(3, 900ms);
+    offer(7, 70ms);
+  }
+  EXPECT_EQ(refused, 0);
 }
 
 TEST_F(WindowsTest, ASurgeThatHasStoppedGrowingIsWaitedOutHoweverLongItStands) {
@@ -131,7 +203,7 @@ TEST_F(WindowsTest, ASurgeThatHasStoppedGrowingIsWaitedOutHoweverLongItStands) {
 
 TEST_F(WindowsTest, AnOverloadThatMovesToAnotherGroupGetsNoSecondSurge) {
   offer(20, 5s);
-  offer(0, 100ms);
+  offer(0, 300ms);
   busy = {GroupId{2}};
   offer(20, 800ms);
   EXPECT_LT(queued(), 100);
@@ -141,21 +213,23 @@ TEST_F(WindowsTest, InAnOverloadAnOldCallIsNotTriedAgain) {
   const Instant began_at = now;
   offer(20, 5s);
   call(20);
-  ASSERT_FALSE(windows.enter(kBusy, {.serial = 1, .attempt = 2, .began_at = began_at}, now));
-  EXPECT_TRUE(windows.next(now).value_or(Windows::Ticket{}).refused);
+  ASSERT_FALSE(try_enter(kBusy, {.serial = 1, .attempt = 2, .began_at = began_at}));
+  EXPECT_TRUE(windows.next(now).value_or(Windows::Called{}).is_refused);
 }
 
 TEST_F(WindowsTest, NoOverloadBeginsWhileTheOtherQueuesDrainFaster) {
   const Windows::Key other{GroupId{2}};
-  for (uint64_t serial = 1'000'000; serial < 1'005'000; serial++) {
-    windows.enter(other, {.serial = serial}, now);
+  for (uint64_t serial = 1'000'000; serial < 1'010'000; serial++) {
+    try_enter(other, {.serial = serial}, /*is_new=*/true);
   }
-  for (const Instant end = now + 4500ms; now < end; answer(true)) {
+  for (const Instant end = now + 9s; now < end; answer(true)) {
     call(6);
     for (int answered = 0; answered < 10; answered++) {
       windows.leave(other);
-      while (const auto ticket = windows.next(now)) {
-        ticket->serial < next_serial ? enter(*ticket) : void(windows.enter(other, *ticket, now));
+      while (const auto called = windows.next(now)) {
+        const Windows::Ticket& ticket = called->ticket;
+        refused += called->is_refused ? 1 : 0;
+        ticket.serial < next_serial ? enter(ticket) : void(try_enter(other, ticket));
       }
     }
   }
