@@ -364,8 +364,8 @@ void Engine::attempt_queued_calls() {
       back_off(*pending);
     }
   }
-  flat_calls_.end_launch();
   clock_.end_batch();
+  flat_calls_.end_turns(now);
 }
 
 void Engine::leave_window(PendingCall& pending) {

@@ -52,13 +52,13 @@ void Engine::give_up(PendingCall& pending) {
                 "No answer came in time, so the write may or may not have taken effect.");
   }
   if (!directory_.known()) return finish(pending, Outcome::kRefused, discovery_.failure_message());
-  fail(pending, Outcome::kRefused, explain_refusal(pending.overloaded));
+  fail(pending, Outcome::kRefused, explain_refusal(pending.overloaded, clock_.now()));
 }
 
-const char* Engine::explain_refusal(bool is_overloaded) const {
+const char* Engine::explain_refusal(bool is_overloaded, Instant now) const {
   // The client's own queues also fill when the cluster is down, which must not be reported as
   // overload.
-  const bool hears_cluster = clock_.now() - heard_at_ < kLongestBusySilence;
+  const bool hears_cluster = now - heard_at_ < kLongestBusySilence;
   return is_overloaded && hears_cluster
              ? "The cluster is overloaded; try again later."
              : "The key's home is unavailable; see `roamtree status`, and try again.";

@@ -34,19 +34,30 @@ void Engine::timer_fired(PendingCall& pending) {
 }
 
 bool Engine::extend_if_in_transit(PendingCall& pending) {
-  const Instant now = clock_.now();
-  const PeerId server = pending.sent_to ? pending.sent_to->server : kNobody;
-  const Duration stood_for = transit_.time_since_progress(server, pending.awaited_since, now);
+  PendingCall::Destination anywhere{.server = kNobody};
+  PendingCall::Destination& to = pending.sent_to ? *pending.sent_to : anywhere;
   Duration patience = pending.attempt_timeout;
-  if (pending.call->has_long_answers() && transit_.is_mid_packet(server)) {
+  if (pending.call->has_long_answers() && transit_.is_mid_packet(to.server)) {
     patience = std::max(patience, std::min(kLongestResend, pending.timeout / 4));
   }
-  if (stood_for >= patience) return false;
-  RT_REACHED("client: an attempt waited for a narrow link");
-  if (pending.sent_to) pending.sent_to->is_delayed = true;
-  const Instant again = std::min(now - stood_for + patience, now + pending.attempt_timeout);
-  pending_calls_.set_timer(pending, std::min(again, pending.deadline));
+  const Duration extension =
+      std::min(extension_for(to, pending.awaited_since, patience), pending.attempt_timeout);
+  if (extension <= 0ns) return false;
+  pending_calls_.set_timer(pending, std::min(clock_.now() + extension, pending.deadline));
   return true;
+}
+
+Duration Engine::extension_for(PendingCall::Destination& to, Instant asked_at, Duration patience) {
+  const Instant now = clock_.now();
+  const Duration on_link = patience - transit_.time_since_progress(to.server, asked_at, now);
+  if (RT_REACHED_IF("client: an attempt waited for a narrow link", on_link > 0ns)) {
+    to.is_delayed = true;
+    return on_link;
+  }
+  if (to.server == kNobody) return {};
+  // This is no mark, since a slow disk makes writes late too.
+  const Windows::Window& window = windows_.window_of({to.group, to.is_write});
+  return patience - transit_.time_since_progress(window, asked_at, now);
 }
 
 // For an attempt that went unanswered. A server that answers other calls gets a second chance.

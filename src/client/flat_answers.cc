@@ -119,8 +119,31 @@ void FlatCalls::inflate_if(absl::FunctionRef<bool(const PendingCall::Destination
 
 void FlatCalls::run_timers(Instant now) {
   for (Section* section : sections_.take_due(now)) {
-    section->is_holding ? end_long_waits(*section, now) : inflate_all_in(*section);
+    if (section->is_holding) {
+      end_long_waits(*section, now);
+    } else if (section->is_shipped() && now >= section->to.at + section->attempt_timeout) {
+      extend_or_inflate(*section, now);
+    } else {
+      inflate_all_in(*section);
+    }
   }
+}
+
+// Calls that are only slow stay flat, or a queue would make its own calls dearer.
+void FlatCalls::extend_or_inflate(Section& section, Instant now) {
+  PendingCalls& pending_calls = engine_.pending_calls_;
+  PendingCall::Destination& to = section.to;
+  std::array<std::optional<Duration>, 2> extensions;
+  for_each_slot_in(section, [&](FlatSlot& slot) {
+    to.is_write = slot.heading == walk::Heading::kWrite;
+    std::optional<Duration>& extension = extensions[to.is_write ? 1 : 0];
+    if (!extension) extension = engine_.extension_for(to, to.at, section.attempt_timeout);
+    const Instant end =
+        end_of_flat_life(slot, slot.has_waited ? pending_calls.note_of(slot).started_at : to.at);
+    if (*extension <= 0ns || now >= end) return void(inflate(slot));
+    RT_REACHED("client: a flat call was given more time");
+    sections_.set_timer(section, std::min({section.due, now + *extension, end}));
+  });
 }
 
 bool FlatCalls::take_answers(std::string_view fields) {

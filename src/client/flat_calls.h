@@ -15,7 +15,7 @@
 // Anything else *inflates* the call: it becomes the PendingCall that it would be by now had it been
 // one from the start, with the same name and request ID, and the engine goes on as for any call
 // (engine.h). That happens if it must wait for a route or a cancellation, if it gets any other
-// refusal or an ordinary reply, if its section's timer runs out, and before the engine deals with a
+// refusal or an ordinary reply, if its attempt seems lost, and before the engine deals with a
 // closed link, a silent server or a caller that gives up. So an earlier attempt of a flat call is
 // never in doubt, and no rule about that is here.
 //
@@ -55,9 +55,9 @@ class FlatCalls {
   // Those that it inflates join the engine's `launching_`. It runs no callback.
   void launch(size_t bytes);
   // Launches or refuses the call whose ticket has come up, unless it is or must be an object.
-  // `end_launch` must follow the last of these.
+  // `end_turns` must follow the last of these.
   bool take_turn(const Windows::Called& called, Instant now);
-  void end_launch();
+  void end_turns(Instant now);
   // Where the routes now put a call, if it is held.
   std::optional<Windows::Key> window_for(uint64_t serial) const;
   // Takes an attempt of a PendingCall that is being shipped, unless it has no flat spelling.
@@ -103,6 +103,7 @@ class FlatCalls {
   bool are_possible() const;
   FlatSlot* start(net::FlatCall call, Timeout timeout, Client::Callback& done);
   void begin_launch();
+  void end_launch();
   size_t launch_next(net::CallReader& reader, Instant now);
   bool launch(FlatSlot& slot, net::FlatCall& call, std::string_view bytes, const Whereabouts& where,
               Instant now);
@@ -128,6 +129,7 @@ class FlatCalls {
   std::string_view read_call_in(const FlatSlot& slot, net::FlatCall& call) const;
   void for_each_slot_in(Section& section, absl::FunctionRef<void(FlatSlot&)> use);
   void inflate_all_in(Section& section);
+  void extend_or_inflate(Section& section, Instant now);
   void resume_attempt(PendingCall& pending, const Section& section, const net::FlatCall& call);
   void join(Run& run, const FlatSlot& slot, bool is_refusal);
   void take_answer(const net::AnswerHeader& header, const net::FlatAnswer& answer, Run& run);
@@ -143,6 +145,8 @@ class FlatCalls {
   // It is null if such calls must be objects.
   std::vector<Section*> filling_;
   absl::flat_hash_map<std::pair<GroupId, walk::Move>, uint32_t> places_;
+  // The serial numbers of the calls that the windows have just refused.
+  std::vector<uint64_t> refused_;
   // Whether this launch puts its reads to the policy.
   bool may_fetch_ = false;
   // The latest attempts of objects, which share a section while their headers agree.

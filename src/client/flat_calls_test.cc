@@ -320,6 +320,27 @@ TEST_F(FullWindow, AWriteThatIsRefusedForOverloadIsRepeatedFlatUnderANewName) {
   EXPECT_EQ(results.at(0).outcome, Outcome::kUnknown);
 }
 
+TEST_F(FullWindow, WritesAreNotRepeatedWhileTheirGroupAnswersLateAndInOrder) {
+  for (const Sent& attempt : first) answer(attempt, {});
+  for (int index = 0; index < 3; index++) engine.put("b", "v", {}, keep());
+  const std::vector<Sent> writes = sent_within(150ms);
+  answer(writes.at(0), {});
+  EXPECT_THAT(sent_within(150ms), IsEmpty());
+  answer(writes.at(1), {});
+  EXPECT_THAT(sent_within(199ms), IsEmpty());
+  EXPECT_EQ(objects_made(), objects_before);
+  EXPECT_THAT(sent_within(1ms), SizeIs(1));
+}
+
+TEST_F(Flat, AWriteThatALaterOneHasOvertakenIsRepeated) {
+  engine.put("a", "lost", {}, keep());
+  engine.put("b", "v", {}, keep());
+  answer(sent_within(150ms).at(1), {});
+  engine.put("c", "v", {}, keep());
+  answer(sent_within(150ms).at(0), {});
+  EXPECT_EQ(sent_within(50ms).at(0).continuation.write().value(), "lost");
+}
+
 TEST_F(Flat, AWriteThatIsAlwaysRefusedBacksOffAndIsNeverInDoubt) {
   engine.insert("b", "v", {.make_request_id = true}, keep());
   while (results.empty()) {

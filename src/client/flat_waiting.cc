@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/probes.h"
+#include "client/callback_run.h"
 #include "client/engine.h"
 
 namespace roamtree::client {
@@ -11,12 +12,6 @@ namespace {
 
 // A call that is refused once more backs off, and may try another way (routing::way_after).
 constexpr uint8_t kMostFlatRefusals = 2;
-// A slot has only the low bits of its serial number, which must not come round while it waits.
-constexpr Duration kLongestFlatWait = 10s;
-
-Instant end_of_flat_wait(const FlatSlot& slot, const FlatNote& note) {
-  return note.started_at + std::min(slot.timeout, kLongestFlatWait);
-}
 
 }  // namespace
 
@@ -31,7 +26,7 @@ void FlatCalls::hold(FlatSlot& slot, net::FlatCall& call, std::string_view bytes
   Section& held = sections_.holding();
   call.call = slot.on_wire;
   append(held, slot, call, bytes);
-  sections_.set_timer(held, std::min(held.due, end_of_flat_wait(slot, note)));
+  sections_.set_timer(held, std::min(held.due, end_of_flat_life(slot, note.started_at)));
 }
 
 void FlatCalls::queue(const FlatSlot& slot, Windows::Window& window, bool is_new, Instant now) {
@@ -67,7 +62,7 @@ bool FlatCalls::take_turn(const Windows::Called& called, Instant now) {
   FlatSlot* slot = engine_.pending_calls_.find_held(called.ticket.serial);
   if (slot == nullptr) return false;
   if (called.is_refused) {
-    refuse(*slot, /*is_overloaded=*/true, now);
+    refused_.push_back(called.ticket.serial);
     return true;
   }
   if (engine_.is_too_late(engine_.pending_calls_.time_left(*slot, now), slot->timeout)) return true;
@@ -80,6 +75,18 @@ bool FlatCalls::take_turn(const Windows::Called& called, Instant now) {
   if (owner && are_possible() && launch(*slot, call, bytes, {*owner, range}, now)) return true;
   inflate(*slot);
   return false;
+}
+
+void FlatCalls::end_turns(Instant now) {
+  end_launch();
+  if (refused_.empty()) return;
+  // Once for all the callbacks. What runs between them takes no lock.
+  const net::Idle idle;
+  const CallbackRun callbacks;
+  for (const uint64_t serial : refused_) {
+    refuse(*engine_.pending_calls_.find_held(serial), /*is_overloaded=*/true, now);
+  }
+  refused_.clear();
 }
 
 std::optional<Windows::Key> FlatCalls::window_for(uint64_t serial) const {
@@ -95,7 +102,7 @@ void FlatCalls::end_long_waits(Section& held, Instant now) {
   PendingCalls& pending_calls = engine_.pending_calls_;
   for_each_slot_in(held, [&](FlatSlot& slot) {
     const FlatNote& note = pending_calls.note_of(slot);
-    if (const Instant end = end_of_flat_wait(slot, note); now < end) {
+    if (const Instant end = end_of_flat_life(slot, note.started_at); now < end) {
       sections_.set_timer(held, std::min(held.due, end));
     } else if (pending_calls.time_left(slot, now) > 0ns) {
       inflate(slot);
@@ -111,7 +118,8 @@ void FlatCalls::refuse(FlatSlot& slot, bool is_overloaded, Instant now) {
   net::FlatCall call;
   read_call_in(slot, call);
   const Instant started_at = engine_.pending_calls_.note_of(slot).started_at;
-  Result result{.outcome = Outcome::kRefused, .message = engine_.explain_refusal(is_overloaded)};
+  Result result{.outcome = Outcome::kRefused,
+                .message = engine_.explain_refusal(is_overloaded, now)};
   engine_.add_circumstances(result.message, call.position(), call.is_write(), started_at);
   if (slot.makes_request_id) {
     result.request_id =
@@ -119,8 +127,6 @@ void FlatCalls::refuse(FlatSlot& slot, bool is_overloaded, Instant now) {
   }
   engine_.report_.note(slot.heading, Outcome::kRefused, now - started_at);
   sections_.note_ended(*slot.section, 1);
-  // The callback may take long.
-  engine_.clock_.end_batch();
   engine_.callback_guard_.run([&] {
     const FlatSlot ended = engine_.pending_calls_.remove(slot);
     ended.done(std::move(result));

@@ -28,6 +28,13 @@ Duration Transit::time_since_progress(PeerId server, Instant asked_at, Instant n
   return least;
 }
 
+Duration Transit::time_since_progress(const Windows::Window& window, Instant asked_at,
+                                      Instant now) const {
+  const bool is_late = window.answered_at - window.asked_at >= attempt_timeout_ / 2;
+  const bool is_overtaken = window.asked_at > asked_at + attempt_timeout_ / 2;
+  return is_late && !is_overtaken ? now - window.answered_at : Duration::max();
+}
+
 bool Transit::is_mid_packet(PeerId server) const {
   const auto is_arriving = [this](PeerId from) { return transport_.arriving_bytes(from) > 0; };
   return server != kNobody ? is_arriving(server)

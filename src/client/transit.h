@@ -9,6 +9,9 @@
 // A link keeps its order. Once it has brought the answer to a request that left well after the
 // attempt, the attempt is not in its queue. A dead or paused server gives neither sign, so a
 // fail-over is no slower for this, except that a scan waits longer for the rest of a packet.
+//
+// The same goes for a queue on the way to one group, such as behind a relay whose other homes are
+// quick. Its sign is that the answers in that group's window come in late, but in their order.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -16,6 +19,7 @@
 #include <optional>
 
 #include "base/clock.h"
+#include "client/windows.h"
 #include "net/transport.h"
 #include "routing/directory.h"
 
@@ -32,6 +36,8 @@ class Transit {
   // How long ago the queue last moved in which a request of that time, or its answer, may be.
   // Duration::max() if there is none. With kNobody, the answer may come from any server.
   Duration time_since_progress(PeerId server, Instant asked_at, Instant now) const;
+  // The same for the queue that the window's attempts are in.
+  Duration time_since_progress(const Windows::Window& window, Instant asked_at, Instant now) const;
   // Whether part of a packet has come from `server`, or with kNobody from any.
   bool is_mid_packet(PeerId server) const;
 

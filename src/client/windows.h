@@ -101,6 +101,9 @@ class Windows {
     Instant newest_came_at{};
     Instant narrowed_at{};
     Instant marked_at{};
+    // When its latest answer came, and when that attempt had left.
+    Instant answered_at{};
+    Instant asked_at{};
     Key key;
 
     bool has_room() const { return static_cast<float>(out) < width; }
