@@ -245,6 +245,19 @@ struct Step {
   std::string why;
 };
 
+// One stage of an attempt's way to its home and back (docs/monitoring.md).
+struct Wait {
+  // Such as "majority" or "log".
+  std::string stage;
+  std::chrono::nanoseconds time{};
+};
+
+// Where one attempt spent its time, from the start of its call. Stages that took none are left out.
+struct CallTrace {
+  bool is_write = false;
+  std::vector<Wait> waits;
+};
+
 struct Explanation {
   Result result;
   std::vector<Step> path;
@@ -252,6 +265,8 @@ struct Explanation {
   // `branch_to` unless the answer came from the home.
   std::string branch_from;
   std::optional<std::string> branch_to;
+  // Empty if the lookup was not shipped to a server.
+  std::vector<Wait> waits;
 };
 
 // What one call of watch gives. All but `result` is set only after kDone. After kNo, some changes
@@ -390,6 +405,9 @@ class Client {
   void run_until_ready_to_send(std::chrono::steady_clock::time_point deadline);
 
   ClientCounters counters() const;
+  // About one attempt in a thousand is traced. This returns those that have been answered since it
+  // was last called, or the latest thousand of them.
+  std::vector<CallTrace> take_traces();
 
  private:
   class Impl;

@@ -55,6 +55,15 @@ void print_path(const std::vector<Step>& path) {
   print(aligned(table));
 }
 
+// They differ from run to run, so they are kept out of what a script reads.
+void print_waits(const std::vector<Wait>& waits) {
+  std::vector<std::string> parts;
+  for (const Wait& wait : waits) {
+    parts.push_back(fmt::format("{} {:.2f}", wait.stage, wait.time / 1.0ms));
+  }
+  if (!parts.empty()) fmt::print(stderr, "Waited, in ms: {}\n", fmt::join(parts, ", "));
+}
+
 }  // namespace
 
 std::string bytes_of(const std::string& argument, bool escaped) {
@@ -81,6 +90,7 @@ void show_ttl(Client& client, const RecordRequest& request) {
 void explain_get(Client& client, const RecordRequest& request) {
   const Explanation explanation = client.explain_get(bytes_of(request.key, request.escaped));
   print_path(explanation.path);
+  print_waits(explanation.waits);
   if (explanation.result.value) print("\nValue: ");
   conclude(explanation.result, request);
 }

@@ -9,6 +9,7 @@
 #include "base/serialize.h"
 #include "client/result_call.h"
 #include "client/row_unpacker.h"
+#include "client/traces.h"
 #include "tree/rows.h"
 #include "walk/continuation.h"
 
@@ -380,6 +381,7 @@ class ExplainCall final : public LookupCall {
 
   Next take(pb::Reply& reply) override {
     follow(reply.trace());
+    found_.waits = waits_of(transport_.tracer(), reply.call());
     if (reply.has_route()) {
       found_.branch_from = reply.route().low();
       found_.branch_to = reply.route().high();

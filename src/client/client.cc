@@ -177,6 +177,11 @@ ClientCounters Client::counters() const {
   return runner != nullptr ? runner->counters() : ClientCounters{};
 }
 
+std::vector<CallTrace> Client::take_traces() {
+  client::Runner* runner = impl_->runner();
+  return runner != nullptr ? runner->take_traces() : std::vector<CallTrace>{};
+}
+
 Result RequestDates::find_used(Client& client, const KeyRange& keys) {
   return client.impl_->await(&Engine::find_used_dates, keys);
 }

@@ -340,6 +340,8 @@ void FlatCalls::post(Section& section) {
       calls.header.demand = sum_of_demands(calls.header.demand, demand);
     }
     engine_.walker_.shipper().note_shipped(calls.server, calls.header, calls.reads, calls.writes);
+    engine_.transport_.tracer().sample(calls.header, calls.bytes, calls.reads + calls.writes,
+                                       section.to.at);
     post(calls);
   }
   sections_.note_ended(section, 1);
@@ -354,12 +356,14 @@ void FlatCalls::post(OutgoingCalls& calls) {
 bool FlatCalls::post(const pb::Continuation& attempt, PeerId server) {
   CallHeader header;
   FlatCall call;
-  if (engine_.directory_.get().feature_level() < raw(kFlatCalls) ||
-      !walk::flatten(attempt, header, call)) {
+  const PendingCall* pending = engine_.pending_calls_.find_on_wire(attempt.call());
+  if (engine_.directory_.get().feature_level() < raw(kFlatCalls) || pending == nullptr)
     return false;
-  }
-  const PendingCall* pending = engine_.pending_calls_.find_on_wire(call.call);
-  if (pending == nullptr || pending->attempt < pending->whole_from || pending->is_long_scan) {
+  net::Tracer& tracer = engine_.transport_.tracer();
+  const bool is_traced = tracer.is_due() || attempt.has_trace();
+  if (is_traced) tracer.begin(attempt.call(), attempt.has_write(), pending->started_at);
+  if (pending->attempt < pending->whole_from || pending->is_long_scan ||
+      !walk::flatten(attempt, header, call)) {
     return false;
   }
   if (attempts_.bytes.empty() || attempts_.bytes.size() >= OutgoingCalls::kFullBytes ||
@@ -369,6 +373,7 @@ bool FlatCalls::post(const pb::Continuation& attempt, PeerId server) {
     attempts_.header = header;
   }
   RT_REACHED("client: an object's attempt left in a section");
+  if (is_traced) attempts_.header.trace = 1;
   net::append_call(attempts_.bytes, call);
   attempts_.count_of(call.is_write())++;
   return true;

@@ -140,6 +140,12 @@ void Runner::run_for_caller(std::chrono::steady_clock::time_point deadline, Unti
   if (thrown_) std::rethrow_exception(std::exchange(thrown_, nullptr));
 }
 
+std::vector<CallTrace> Runner::take_traces() {
+  if (!own_thread_ || is_in_callback()) return engine_.take_traces();
+  return await<std::vector<CallTrace>>(
+      [](Engine& engine, auto done) { done(engine.take_traces()); });
+}
+
 ClientCounters Runner::counters() {
   if (!own_thread_ || is_in_callback()) return engine_.counters();
   return await<ClientCounters>([](Engine& engine, auto done) { done(engine.counters()); });

@@ -70,7 +70,8 @@ class Runner {
         std::invoke(method, engine_, std::move(arguments)..., std::move(done));
       });
     }
-    if constexpr (!std::is_same_v<Answer, ClientCounters>) {
+    if constexpr (!std::is_same_v<Answer, ClientCounters> &&
+                  !std::is_same_v<Answer, std::vector<CallTrace>>) {
       if (is_closing_) done = as_closed(std::move(done));
     }
     std::optional<net::Busy> busy;
@@ -100,6 +101,7 @@ class Runner {
   void run_for_caller(std::chrono::steady_clock::time_point deadline, Until until);
 
   ClientCounters counters();
+  std::vector<CallTrace> take_traces();
 
  private:
   bool is_in_callback() const { return running_on_ == std::this_thread::get_id(); }

@@ -128,7 +128,10 @@ Progress BatchRunner::read(const BatchedCall& call, tree::Place place) {
   const Progress progress =
       call.flat.is_scan() ? parts_.reader.scan(call.flat, age_ms, *call.owned, place, *answers)
                           : parts_.reader.look_up(call.flat, age_ms, place, *answers);
-  if (progress == Progress::kDone) parts_.responder.note_served(section, call.flat);
+  if (progress != Progress::kDone) return progress;
+  parts_.responder.note_served(section, call.flat);
+  const bool is_kept = !is_confirmed(*call.from) && call.from->witnessed_flush == 0;
+  trace(call, is_kept ? net::Stage::kMajority : net::Stage::kAnswerPacket);
   return progress;
 }
 
@@ -154,7 +157,10 @@ Progress BatchRunner::write(const BatchedCall& call, tree::Place place) {
       (open_.confirms_all || parts_.writer.depends_on_time(write, place))) {
     return Progress::kNeedsTime;
   }
-  return parts_.atomic_writes.write(write, place.leaf, *call.from, call.bytes, now_);
+  const Progress progress =
+      parts_.atomic_writes.write(write, place.leaf, *call.from, call.bytes, now_);
+  if (progress == Progress::kDone) trace(call, net::Stage::kLog);
+  return progress;
 }
 
 bool BatchRunner::is_confirmed(const ArrivedCalls& from) const {
@@ -204,6 +210,7 @@ void BatchRunner::put_off(const BatchedCall& call, Progress progress) {
     if (!ticket_) ticket_ = parts_.leadership.take_read_ticket();
     ArrivedCalls waiting = from;
     waiting.ticket = *ticket_;
+    trace(call, net::Stage::kMajority);
     return unconfirmed_.push(waiting, call.bytes);
   }
   const Duration timeout = std::chrono::milliseconds(from.section.header.timeout_ms);
@@ -212,6 +219,7 @@ void BatchRunner::put_off(const BatchedCall& call, Progress progress) {
     RT_REACHED("home: a flat call waited for a node");
     if (cold_.empty()) loads_seen_ = parts_.leadership.nodes().loads_completed();
     cold_due_ = std::min(cold_due_, due);
+    trace(call, net::Stage::kNode);
     return cold_.push(from, call.bytes);
   }
   to_inflate_.push_back({&from, call.bytes, progress == Progress::kNeedsOffer});

@@ -81,6 +81,9 @@ class BatchRunner {
   bool is_confirmed(const ArrivedCalls& from) const;
   void put_off(const BatchedCall& call, Progress progress);
   bool has_room_in(const CallQueue& queue) const;
+  void trace(const BatchedCall& call, net::Stage stage) {
+    parts_.transport.tracer().note(call.from->section.header, call.flat.call, stage);
+  }
 
   Instant release_confirmed(Instant now);
   Instant release_cold(Instant now);

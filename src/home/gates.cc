@@ -83,10 +83,13 @@ bool Gates::stop(Gate gate, pb::Continuation& call) {
       queue(gate).add(call, now);
       return true;
     }
-    case Gate::kMajority:
+    case Gate::kMajority: {
       if (!needs_majority(call)) return false;
+      const uint64_t number = call.call();
       queue(gate).add(call, parts_.leadership.take_read_ticket());
+      parts_.responder.tracer().note(number, net::Stage::kMajority);
       return true;
+    }
     case Gate::kMark:
       if (!call.has_write()) return false;
       queue(gate).add(call, parts_.mark_gate.take_ticket());

@@ -47,6 +47,7 @@ class Responder {
     walker_.refuse(write, pb::Reply::IN_DOUBT);
   }
 
+  net::Tracer& tracer() { return transport_.tracer(); }
   Counters& counters() { return counters_; }
   uint64_t rejections() const { return counters_.rejected; }
 

@@ -24,6 +24,7 @@ void Traveller::send_all(walk::Walker& walker, Responder& responder, const Leade
       continue;
     }
     RT_REACHED("travel: a home sent an operation on");
+    responder.tracer().note(continuation.call(), net::Stage::kTurn);
     walker.walk(continuation);
   }
 }

@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "client/outages.h"
+#include "net/tracer.h"
 
 namespace roamtree::monitor {
 namespace {
@@ -52,6 +53,7 @@ constexpr auto kCounters = std::to_array<Renaming>({
     {"mirrored_reads", "roamtree_mirrored_reads_total", "Reads that it answered from its mirrors."},
     {"mirrored_changes", "roamtree_mirrored_changes_total", "Changes replayed on its mirrors."},
     {"stale_routes", "roamtree_stale_routes_total", "Continuations that came to the wrong group."},
+    {"traces", "roamtree_traces_total", "Sampled attempts that have come to this server."},
     {"bytes_scrubbed", "roamtree_scrubbed_bytes_total", "Bytes read to check the node stores."},
     {"replicas_set_aside", "roamtree_set_aside_replicas_total",
      "Replicas that were put into quarantine, for damage or by a rescue."},
@@ -64,6 +66,12 @@ constexpr std::array<const char*, balance::kWays> kWayNames = {
 void add_traffic(const ServerSnapshot& snapshot, Exposition& out) {
   for (const auto& [counter, metric, help] : kCounters) {
     out.counter(metric, help, snapshot.counters.at(counter));
+  }
+  for (const net::Stage stage : net::kStagesAtServers) {
+    out.counter("roamtree_traced_wait_seconds_total",
+                "How long the sampled attempts have waited here, by stage.",
+                snapshot.counters.at(net::counter_of(stage)),
+                {{"stage", std::string(net::kStageNames[raw(stage)])}});
   }
   const pb::Tally& tally = snapshot.tally;
   for (int way = 0; way < balance::kWays; way++) {

@@ -19,6 +19,7 @@
 #include "net/parse_packet.h"
 #include "net/peers.h"
 #include "net/section.h"
+#include "net/tracer.h"
 
 namespace roamtree::net {
 
@@ -79,6 +80,8 @@ class PacketOpener : public Peers {
   // Measures this process's signal, which its packets state. `flush` ends the meter's turn.
   flow::Meter& meter() { return meter_; }
   const flow::Meter& meter() const { return meter_; }
+  Tracer& tracer() { return tracer_; }
+  const Tracer& tracer() const { return tracer_; }
 
  protected:
   using Peers::Peers;
@@ -87,6 +90,7 @@ class PacketOpener : public Peers {
   pb::Lineage lineage_;
   Traffic traffic_;
   flow::Meter meter_{clock_};
+  Tracer tracer_{clock_, self_, /*is_client=*/address_.empty()};
 
  private:
   bool is_permitted(LinkId from, const Principal& principal, std::string_view bytes);

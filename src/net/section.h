@@ -50,7 +50,7 @@ struct CallHeader {
   uint16_t age_ms = 0;
   // For all the calls together.
   uint16_t demand = 0;
-  // Zero, or the caller's name for a section whose waits it samples. The answers repeat it.
+  // Not zero if one of the calls may be traced (tracer.h). The answers repeat it.
   uint16_t trace = 0;
   Way way = Way::kDirect;
   uint8_t policy = 0;

@@ -39,6 +39,7 @@ Tally Driver::run(const Stage& stage) {
   caller_.begin(stage);
   offer_until(stage.start);
   const Costs before = costs();
+  waits_.clear();
   offer_until(stage.end());
   const Costs after = costs();
 
@@ -49,6 +50,7 @@ Tally Driver::run(const Stage& stage) {
   live_.in_flight = 0;
   save_recorded(0);
   Tally tally = caller_.finish();
+  tally.waits = waits_;
   for (const auto& [name, cost] : after) tally.client_costs[name] = cost - before.at(name);
   return tally;
 }
@@ -60,6 +62,7 @@ void Driver::offer_until(Instant end) {
     for (size_t sends = 0; sends < kMaxSendsPerTurn && is_due(); ++sends) send_next(turn);
     own_cpu_.spend([&] {
       caller_.note(target_->counters(), turn);
+      for (const CallTrace& trace : target_->take_traces()) add_trace(trace, p99_limit_, waits_);
       save_recorded(kHistoryWriteBytes);
     });
     if (turn >= end && caller_.next_due() >= end) return;

@@ -8,6 +8,7 @@
 #include "bench/own_cpu.h"
 #include "bench/settings.h"
 #include "bench/target.h"
+#include "bench/waits.h"
 #include "traffic/caller.h"
 
 namespace roamtree::bench {
@@ -33,6 +34,7 @@ class Driver {
   OwnCpu own_cpu_;
   // Lines for the history that are not written yet.
   std::string recorded_;
+  WaitSums waits_;
   // Last, so that the callbacks of its destructor find the rest alive.
   const std::unique_ptr<Target> target_;
 };

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "bench/waits.h"
+
 namespace roamtree::bench {
 namespace {
 
@@ -97,6 +99,7 @@ Json figures(const Run& run) {
     json["servers_left_out"] = run.servers_left_out;
     json["operations_per_server_cpu_s"] = ratio(served, tally.server_costs.at("cpu_seconds"));
   }
+  if (!tally.waits.empty()) json["waits"] = mean_waits(tally.waits);
   json["examples"] = tally.examples;
   if (!run.steps.empty()) json["steps"] = nlohmann::json(run.steps);
   return json;
@@ -195,6 +198,7 @@ std::string to_table(const Run& run) {
   }
   if (run.audited_keys > 0)
     text += fmt::format("the books were audited: {} keys\n", run.audited_keys);
+  if (json.contains("waits")) text += wait_rows(json.at("waits"));
   text += cost_rows(json);
   text += fmt::format("{:.0f} errors, {:.0f} wrong answers; {} recorded calls checked\n",
                       number("errors"), number("wrong_answers"), run.audited_calls);

@@ -70,6 +70,8 @@ class Roamtree final : public Target {
 
   ClientCounters counters() const override { return client_.counters(); }
 
+  std::vector<CallTrace> take_traces() override { return client_.take_traces(); }
+
   Costs costs() const override {
     const ClientCounters counters = client_.counters();
     return {{"packets_sent", counters.packets_sent},

@@ -28,6 +28,7 @@ class Target {
   // Totals so far.
   virtual ClientCounters counters() const { return {}; }
   virtual Costs costs() const { return {}; }
+  virtual std::vector<CallTrace> take_traces() { return {}; }
 
   // These wait for the result.
   Result call(Request request);

@@ -53,6 +53,9 @@ void Tally::merge(const Tally& other) {
   rows += other.rows;
   writes_answered += other.writes_answered;
   writes_done += other.writes_done;
+  for (const auto& [kind, stages] : other.waits) {
+    for (const auto& [stage, seconds] : stages) waits[kind][stage] += seconds;
+  }
   for (const auto& [name, cost] : other.client_costs) client_costs[name] += cost;
   for (const auto& [name, cost] : other.server_costs) server_costs[name] += cost;
   for (const std::string& example : other.examples) add_example(example);

@@ -94,6 +94,8 @@ struct Tally {
   uint64_t writes_done = 0;
   Costs client_costs;
   Costs server_costs;
+  // For each kind of traced call: the seconds in each stage, and the "count" (bench/waits.h).
+  std::map<std::string, Costs> waits;
   std::vector<std::string> examples;
 };
 
@@ -103,6 +105,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Takings, least_orders, most_orders, least_sum
                                    claims_won)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Tally, takings, windows, opening, settling, ticks,
                                                 wrong_answers, warmup_errors, rows, writes_answered,
-                                                writes_done, client_costs, server_costs, examples)
+                                                writes_done, client_costs, server_costs, waits,
+                                                examples)
 
 }  // namespace roamtree::traffic
