@@ -63,3 +63,11 @@ def test_the_metrics_count_each_kind(new_cluster, key):
         cluster(*command, *PATIENTLY, stdin=stdin)
         assert all(total(pages, f"roamtree_{metric}_total") > 0 for metric in metrics)
     wait_until(lambda: total(pages, ("roamtree_group_pins", "roamtree_group_unresolved_commits")) == 0)
+
+
+def test_a_lookup_tells_where_it_waited_and_the_servers_count_it(new_cluster, key):
+    cluster = new_cluster()
+    pages = [server["page"] for server in cluster.servers]
+    wait_until(lambda: "client_link" in cluster("explain", "get", key, *PATIENTLY, expect=None).stderr)
+    assert total(pages, "roamtree_traces_total") > 0
+    assert total(pages, "roamtree_traced_wait_seconds_total") > 0
