@@ -20,19 +20,21 @@ A home of 0.7.0 judges its holds by its own present, tells nothing of them, and 
 |---|---|---|
 | New | New | The ends are compared. Below level 7 the attempt begins again until they agree |
 | New | Older | The standing ends are read from the part's outputs. Any key that it may have found absent counts as having ended just now |
-| 0.8.0, at level 7 | New | The part names an end that has just passed, so the steps are run again. This has no test |
+| 0.8.0, at level 7 | New | The part names an end that has just passed, so the steps are run again |
 | Older, below level 7 | New | The part has the attempt give way within 250 ms of the end of one of its holds |
 
 ## Tests
 
-`test_holds_in_an_upgrade.py` runs 0.7.0 beside the new program, and failed before the fix with either as the decider. `HoldsTogetherInAnUpgrade.*` has new servers at level 6.
+`HoldsTogetherBesideAnOlderHome.*` takes out of the packets what 0.8.0 would not send. Without the guards, its three stories see 9, 14 and 9 of 20 pairs half ended.
+`test_holds_in_an_upgrade.py` runs the real 0.8.0 beside the new program. `HoldsTogetherInAnUpgrade.*` has new servers at level 6.
 
 ## What is left
 
 The script in `tests/open_bugs/T20` still shows the fault, in its first two turns. In each of five such runs that listed the leaders, the upgraded server led none of the groups yet.
 No new code has a say in such a write: a follower must apply what an old leader logs just as that leader does, or the replicas would differ. The same goes for the load, which only its home can refuse.
 
-An old decider that stalls for over 250 ms can still be wrong. So can an `expect` or a `touch` at an old home, whose answer has no end, and a hold whose end was changed below level 8.
+A decider of 0.8.0 whose group's time is ahead by a millisecond or two can find its own hold gone, just after a new part has rightly found the other standing. That needs no stall.
+An old decider that stalls for over 250 ms can also be wrong. So can an `expect` or a `touch` at an old home, whose answer has no end, and a hold whose end was changed below level 8.
 
 ## Why no fix exists below level 8
 

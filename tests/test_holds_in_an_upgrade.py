@@ -11,8 +11,9 @@ from test_python import roamtree
 
 steps = roamtree.steps
 pytestmark = needs_last_release
-# A new part keeps an old decider this far from the end of a hold (src/home/atomic/older_parts.cc).
-ATTEMPT_S = 0.25
+HOLD_S = 0.3
+# Groups whose times differ by no more are taken to agree (src/home/atomic/part_holds.cc).
+TOLERANCE_S = 0.04
 
 
 def mixed_fleet(new_fleet):
@@ -26,40 +27,41 @@ def mixed_fleet(new_fleet):
     return fleet
 
 
+@known_issue("T20", always=False)
 @pytest.mark.parametrize(("decider", "others"), [
     pytest.param(LAST, 0, id="old-decider"),
     pytest.param(ROAMTREE, 0, id="new-decider"),
-    pytest.param(LAST, 1, id="old-decider-and-a-later-end", marks=known_issue("T20", always=False))])
-def test_no_atomic_sees_them_half_ended(new_fleet, decider, others):
+    pytest.param(LAST, 1, id="old-decider-and-a-later-end")])
+def test_they_last_their_time_and_end_together(new_fleet, decider, others):
+    """Whether they are seen half ended turns on milliseconds between the groups' times.
+
+    The stories of HoldsTogetherBesideAnOlderHome set those, and so test the new homes' guards.
+    """
     fleet = mixed_fleet(new_fleet)
+    half_ended = []
     with roamtree.Client(fleet.addresses, timeout=TIMEOUT_S, policy="ship") as index:
-        seats = {}
+        def a_seat_under_each_program():
+            seats = {fleet.home_of(f"{row:05}/seat").program: f"{row:05}/seat" for row in range(0, ROWS, ROWS // 20)}
+            return len(seats) == 2 and seats
 
-        def has_a_seat_under_each_program():
-            seats.clear()
-            for row in range(0, ROWS, ROWS // 20):
-                seats[fleet.home_of(f"{row:05}/seat").program] = f"{row:05}/seat"
-            return len(seats) == 2
-
-        def places(pair):
-            return [(last.group, last.where) for last in (index.explain_get(seat).path[-1] for seat in pair)]
+        def read(keys):
+            return list(index.atomic([steps.get(key) for key in keys]))[:2]
 
         for _ in range(15):
-            wait_until(has_a_seat_under_each_program)
+            seats = wait_until(a_seat_under_each_program)
             pair = [seats.pop(decider), *seats.values()]
-            before = places(pair)
             later = [f"{pair[1]}/{number}" for number in range(others)]
             for seat in later:
                 index.put(seat, "held", ttl=2)
-            index.atomic([steps.put(seat, "held", ttl=0.3) for seat in pair])
-            found = pair
-            while all(found):
-                began = time.monotonic()
-                found = list(index.atomic([steps.get(seat) for seat in pair + later]))[:2]
-            # Old homes keep their faults if they stall, move a hold, or come to have both seats.
-            has_stalled = decider == LAST and time.monotonic() - began > ATTEMPT_S * 0.8
-            promise(not any(found) or has_stalled or places(pair) != before
-                    or {fleet.home_of(seat).program for seat in pair} == {LAST})
+            began = time.monotonic()
+            index.atomic([steps.put(seat, "held", ttl=HOLD_S) for seat in pair])
+            while all(found := read(pair + later)):
+                assert time.monotonic() < began + TIMEOUT_S
+            assert time.monotonic() >= began + HOLD_S - TOLERANCE_S
+            if any(found):
+                half_ended.append(found)
+            wait_until(lambda pair=pair: not any(read(pair)))
+    promise(not half_ended, half_ended)
 
 
 def test_holds_that_end_in_turn_do_not_starve_an_old_decider(new_fleet):

@@ -160,6 +160,75 @@ TEST_P(HoldsTogetherInAnUpgrade, OrItsGroupIsBehind) {
   expect_both_or_neither("m");
 }
 
+// The homes are made to tell each other only what those of release 0.8.0 would. The group of "x"
+// is behind that of "a", by less than clocks may differ and still be taken to agree.
+class HoldsTogetherBesideAnOlderHome : public HoldsTogetherInAnUpgrade {
+ protected:
+  enum class Older { kPart, kDecider };
+
+  // Of twenty pairs of holds, each of which is read again and again until it ends.
+  int count_half_ended(Older older, const std::string& deciding_key) {
+    let_a_group_fall_behind(apart);
+    cluster.world().fabric.set_filter([older](Parcel& parcel) {
+      pb::Packet packet;
+      if (!packet.ParseFromString(parcel.bytes)) return true;
+      for (pb::Continuation& call : *packet.mutable_continuations()) make_older(older, call);
+      for (pb::Reply& reply : *packet.mutable_replies()) make_older(older, reply);
+      parcel.bytes = packet.SerializeAsString();
+      return true;
+    });
+    int half_ended = 0;
+    for (int pair = 0; pair < 20; pair++) {
+      hold(100ms + pair * 1ms);
+      Result result;
+      do {
+        result = run({S::get(deciding_key), S::get("a seat"), S::get("x seat")});
+        EXPECT_TRUE(result.ok()) << result.message;
+      } while (result.rows.size() == 2 && cluster.now() < ends_at + 1s);
+      if (!result.rows.empty()) half_ended++;
+    }
+    return half_ended;
+  }
+
+ private:
+  static void make_older(Older older, pb::Continuation& call) {
+    if (older != Older::kDecider || call.write().kind() != pb::Write::PREPARE) return;
+    pb::Prepare prepare;
+    EXPECT_TRUE(prepare.ParseFromString(call.write().coordination()));
+    prepare.clear_compares_ends();
+    call.mutable_write()->set_coordination(prepare.SerializeAsString());
+  }
+
+  static void make_older(Older older, pb::Reply& reply) {
+    pb::PartResult result;
+    if (!result.ParseFromString(reply.value()) || !result.has_holds()) return;
+    // A decider that is told of no holds compares none.
+    result.mutable_holds()->Clear();
+    if (older == Older::kPart) {
+      result.clear_holds();
+      if (reply.expiry_ms() == tree::kNoExpiry) reply.clear_rows_time_ms();
+    }
+    reply.set_value(result.SerializeAsString());
+  }
+};
+INSTANTIATE_TEST_SUITE_P(ApartByMs, HoldsTogetherBesideAnOlderHome, testing::Values(12));
+
+TEST_P(HoldsTogetherBesideAnOlderHome, APartThatIsAhead) {
+  EXPECT_EQ(count_half_ended(Older::kPart, "x"), 0);
+}
+
+TEST_P(HoldsTogetherBesideAnOlderHome, APartThatIsBehind) {
+  EXPECT_EQ(count_half_ended(Older::kPart, "a"), 0);
+}
+
+TEST_P(HoldsTogetherBesideAnOlderHome, ADeciderThatIsBehind) {
+  EXPECT_EQ(count_half_ended(Older::kDecider, "x"), 0);
+}
+
+TEST_P(HoldsTogetherBesideAnOlderHome, KnownIssueADeciderThatIsAhead) {
+  EXPECT_KNOWN_ISSUE("T20", count_half_ended(Older::kDecider, "a") == 0);
+}
+
 // The parameter is by how many milliseconds the wall clocks are corrected.
 class RelabelledHolds : public HoldsTogether {
  protected:
