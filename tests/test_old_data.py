@@ -1,7 +1,9 @@
 """Data directories and backups of every earlier feature level open whole. See old_clusters.py."""
 
+import contextlib
 import tempfile
 import time
+from pathlib import Path
 
 import pytest
 from fleet import shimmed
@@ -46,6 +48,15 @@ def start(servers):
     for server in servers:
         server.start()
     wait_until(lambda: all("Serving" in server.log() for server in servers))
+
+
+@contextlib.contextmanager
+def giving_no_room_back(server):
+    """Holds its files open, so that a full disk stays full though it deletes a segment of its log."""
+    with contextlib.ExitStack() as stack:
+        for file in filter(Path.is_file, server.disk.rglob("*")):
+            stack.enter_context(file.open("rb"))
+        yield
 
 
 def assert_rows(fleet, facts):
@@ -115,9 +126,12 @@ def test_a_disk_that_was_full_beforehand_loses_nothing(commit, mount_small_disk,
         ballast = fill_up(full)
         go_back(fleet, facts)
         start(others)
-        full.start()
-        if not has_spare:
-            assert full.await_exit() == DISK_FAILED and "make room" in full.log()
+        if has_spare:
+            full.start()
+        else:
+            with giving_no_room_back(full):
+                full.start()
+                assert full.await_exit() == DISK_FAILED and "make room" in full.log()
             ballast.unlink()
             start([full])
         await_newest_level(fleet)
