@@ -283,8 +283,10 @@ def test_failing_disks(new_fleet, error):
             server.start()
 
 
-def test_a_slow_disk_is_relieved_of_its_groups(new_fleet):
-    fleet = new_fleet()
+def test_a_slow_disk_is_relieved_of_its_groups(mount_small_disk, new_fleet):
+    # Only a member that has not itself been slow for a minute takes over, so the disks are apart
+    # from the one that other tests and builds keep busy.
+    fleet = new_fleet(prepare=lambda fleet: [mount_small_disk(server.disk, 2048) for server in fleet.servers])
     with under_load(fleet) as load:
         slow = fleet.home_of("a")
         slow.set_dials(log_delay_ms=200)
