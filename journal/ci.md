@@ -144,3 +144,17 @@ It passed in 35 minutes, from a nearly cold cache. For its first 15 the machine 
 
 A warm cache saves the builds and the parsing of each source, 235 minutes. The tests of real processes took 507, 183 and 159 s, one after another. Both put a warm run at about 16 minutes.
 In its last three minutes, only three or four jobs ran: one story takes 582 s with the address sanitizer, and `check` and `replica` over eight minutes with the thread sanitizer. Those now start first.
+
+
+## At release 0.10.0: failures by chance
+
+Three of four full runs had failed, each in one test of real processes.
+
+| Test | Cause | Fix |
+|---|---|---|
+| An old decider saw holds half ended | Seen again in 1 of about 800 pairs of holds, so in 2% of the test's runs. The call took 4 ms, and nothing had moved. The decider, of 0.8.0, found its own hold gone and the new part's standing, which is the open part of T20. The test asserted what is not promised | Stories that set the groups' times 12 ms apart, and fail without each guard. The real processes must still keep a hold for its time, and end it |
+| A server ran on with a disk that was full beforehand | Seen again twice in about 90 starts. It had deleted a segment of its log before its first tick, and saved both copies of its identity in that room. That is right | The test holds the files open, so deleting frees nothing. In about 370 starts it always stopped, three times after such a deletion |
+| A slow disk was not relieved | Not seen again. Its peers must not have waited 20 ms in the last minute, for a core or for the disk that builds share | Its servers have disks in memory, and the next row gives them cores |
+| Calls were refused in two tests that allow no error | At a load of 110, servers waited 50 ms for a core and marked their replies, so the client's windows closed. Linux shares the cores among sessions first, and `nice` counts only within one. All the tests' servers together thus had the share of one other program | A timed job has a session of its own, with 28 times the usual weight |
+
+The first guess for the holds was a stall or a move that the test's excuses missed. Pausing servers at random for up to 60 ms showed no case in 970 pairs.

@@ -17,6 +17,10 @@ LOGS = Path("build/test-logs")
 SIGNS_OF_FAILURE = re.compile(
     r"FAILED|^ERROR|^E  |MISSED|UNPROVEN|Never reached|error:|Sanitizer|: Failure|\*\*\*|Timeout \("
     r"|invariant does not hold|No space left")
+# Linux may share the cores among sessions first, and heed `nice` only within each (see sched(7)).
+# All the processes of a timed job would then together weigh as much as one server that
+# `roamtree up` has detached. This gives them the weight of 28.
+TIMED_SESSION_NICE = -15
 
 
 @functools.cache
@@ -58,7 +62,12 @@ class Job:
                 ["setpriv", "--pdeathsig=KILL", "nice", "-n", "0" if step.is_timed else "10",
                  "taskset", "-c", ",".join(map(str, cpus)), *isolation(),
                  "bash", "-c", f"source scripts/ci/commands.sh\n{command}"],
-                stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment, process_group=0)
+                stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment,
+                start_new_session=step.is_timed, process_group=None if step.is_timed else 0)
+        if step.is_timed:
+            # Without root, or without that scheduling, the job keeps the usual share.
+            with contextlib.suppress(OSError):
+                Path(f"/proc/{self._process.pid}/autogroup").write_text(str(TIMED_SESSION_NICE))
 
     def has_ended(self) -> bool:
         """Ends it if it has passed its limit."""
