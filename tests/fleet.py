@@ -8,7 +8,7 @@ import signal
 import struct
 import subprocess
 
-from harness import (BUILD, DONE, TIMEOUT_S, ROAMTREE, free_ports, process_state, roamtree,
+from harness import (BUILD, DONE, TIMEOUT_S, ROAMTREE, free_ports, is_paused, roamtree,
                      wait_until)
 
 SHIM = BUILD / "tests" / "libshim.so"
@@ -65,7 +65,7 @@ class Server:
 
     def pause(self):
         self.process.send_signal(signal.SIGSTOP)
-        wait_until(lambda: process_state(self.process.pid) == "T")
+        wait_until(lambda: is_paused(self.process.pid))
 
     def resume(self):
         self.process.send_signal(signal.SIGCONT)

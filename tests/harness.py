@@ -56,12 +56,18 @@ def wait_until(condition):
     return result
 
 
+def pause(process):
+    """Returns once the signal has acted, which on a busy machine may take a while."""
+    process.send_signal(signal.SIGSTOP)
+    wait_until(lambda: is_paused(process.pid))
+
+
 def pause_when(process, condition):
     """Runs the process only for moments between looks, so a slow look does not let it finish."""
     def holds():
         process.send_signal(signal.SIGCONT)
         time.sleep(0.005)
-        process.send_signal(signal.SIGSTOP)
+        pause(process)
         return condition()
 
     wait_until(holds)
@@ -135,6 +141,11 @@ def process_state(pid):
     return None if state == "Z" and threads == "1" else state
 
 
+def is_paused(pid):
+    """Whether every thread has stopped. One that is in a call to the disk first finishes that."""
+    return all(process_state(thread.name) in ("T", None) for thread in Path(f"/proc/{pid}/task").glob("*"))
+
+
 class Cluster:
     """Servers started by `roamtree up`. Calling it runs a command against them."""
 
@@ -171,16 +182,16 @@ class Cluster:
         return Path(self.servers[index]["log"]).read_text()
 
     def kill(self, *indexes):
-        self._signal(indexes, signal.SIGKILL, lambda state: state is None)
+        self._signal(indexes, signal.SIGKILL, lambda pid: process_state(pid) is None)
 
     def pause(self, *indexes):
-        self._signal(indexes, signal.SIGSTOP, lambda state: state == "T")
+        self._signal(indexes, signal.SIGSTOP, is_paused)
 
     def resume(self, *indexes):
-        self._signal(indexes, signal.SIGCONT, lambda state: state != "T")
+        self._signal(indexes, signal.SIGCONT, lambda pid: process_state(pid) != "T")
 
     def _signal(self, indexes, number, has_acted):
         pids = [self.servers[index]["pid"] for index in indexes]
         for pid in pids:
             os.kill(pid, number)
-        wait_until(lambda: all(has_acted(process_state(pid)) for pid in pids))
+        wait_until(lambda: all(map(has_acted, pids)))

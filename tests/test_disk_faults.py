@@ -1,11 +1,13 @@
 """Disks come back old, empty or damaged, fill up, and fail."""
 
 import collections
+import contextlib
 import errno
 import os
 import shutil
 import struct
 import subprocess
+from pathlib import Path
 
 import pytest
 from harness import DISK_FAILED, PATIENTLY, REFUSED, UNKNOWN, wait_until
@@ -335,6 +337,15 @@ def fill_up(server):
         while True:
             file.write(bytes(1 << 20))
     return ballast
+
+
+@contextlib.contextmanager
+def giving_no_room_back(server):
+    """Holds a stopped server's files open, so that a full disk stays full when it lets some go."""
+    with contextlib.ExitStack() as stack:
+        for file in filter(Path.is_file, server.disk.rglob("*")):
+            stack.enter_context(file.open("rb"))
+        yield
 
 
 @pytest.mark.parametrize("restarts_with_room", [False, True], ids=["runs-on", "restarts-with-room"])

@@ -12,7 +12,7 @@ import threading
 
 import pytest
 from gateway import encode
-from harness import MAX_VALUE_BYTES, PATIENTLY, lines, wait_until
+from harness import MAX_VALUE_BYTES, PATIENTLY, lines, pause, wait_until
 from hostile import Locked, frame, protoc
 
 FLOODER = "127.0.0.9"
@@ -113,7 +113,7 @@ def connect(gateway):
 @contextlib.contextmanager
 def paused(gateway):
     """So that it finds all that was sent meanwhile in one turn."""
-    gateway.process.send_signal(signal.SIGSTOP)
+    pause(gateway.process)
     try:
         yield
     finally:

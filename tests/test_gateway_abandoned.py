@@ -11,7 +11,7 @@ import struct
 import time
 
 import pytest
-from harness import pause_when, process_state, request_id, wait_until
+from harness import pause, request_id, wait_until
 from test_gateway_security import make_certs, tls
 
 SEATS = [f"seat{number:03}" for number in range(120)]
@@ -80,7 +80,7 @@ def test_a_paused_gateway_finds_the_sale_before_the_write_that_was_given_up(new_
     holders = [gateway.wire() for _ in SEATS] if accepted else []
     for wire in buyers + holders:
         assert wire("ECHO", "here") == "here"
-    gateway.process.send_signal(signal.SIGSTOP)
+    pause(gateway.process)
     try:
         # So many that they are not all accepted in one turn.
         crowd = [gateway.wire() for _ in range(200)]
@@ -149,7 +149,7 @@ def test_a_gateway_that_wakes_begins_no_write_of_a_client_that_has_left(cluster,
     paused, other = (warm_gateway(cluster, new_gateway) for _ in range(2))
     late = paused.wire()
     assert late("ECHO", "here") == "here"
-    pause_when(paused.process, lambda: True)
+    pause(paused.process)
     try:
         late = paused.wire() if is_new else late
         send_and_close(late, ("SET", key, "held"))
@@ -163,9 +163,8 @@ def test_a_gateway_that_wakes_begins_no_write_of_a_client_that_has_left(cluster,
 
 @contextlib.contextmanager
 def briefly_paused(gateway):
-    pause_when(gateway.process, lambda: True)
+    pause(gateway.process)
     try:
-        wait_until(lambda: process_state(gateway.process.pid) == "T")
         yield
     finally:
         gateway.process.send_signal(signal.SIGCONT)

@@ -6,7 +6,7 @@ import subprocess
 import time
 
 import pytest
-from harness import BUILD, PATIENTLY, ROOT, TIMEOUT_S
+from harness import BUILD, PATIENTLY, ROOT, TIMEOUT_S, pause
 
 SUBCLASS = ROOT / "bindings" / "php" / "Roamtree" / "Redis.php"
 
@@ -139,7 +139,7 @@ def seats_after_a_timeout(gateway, password_file, kind, connect, call):
     with subprocess.Popen(["php", "-r", program], text=True, stdin=subprocess.PIPE,
                           stdout=subprocess.PIPE) as php:
         assert php.stdout.readline() == "connected\n"
-        gateway.process.send_signal(signal.SIGSTOP)
+        pause(gateway.process)
         try:
             print(file=php.stdin, flush=True)
             assert php.stdout.readline() == "threw\n", (connect, call)

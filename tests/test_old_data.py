@@ -1,15 +1,13 @@
 """Data directories and backups of every earlier feature level open whole. See old_clusters.py."""
 
-import contextlib
 import tempfile
 import time
-from pathlib import Path
 
 import pytest
 from fleet import shimmed
 from harness import DISK_FAILED, NO, PATIENTLY, wait_until
 from old_clusters import COMMITS, HOLD_S, fleet_at_ports_of, unpack
-from test_disk_faults import fill_up, mount_small_disk  # noqa: F401 (a fixture)
+from test_disk_faults import fill_up, giving_no_room_back, mount_small_disk  # noqa: F401 (a fixture)
 from test_upgrade import await_newest_level
 
 pytestmark = pytest.mark.parametrize("commit", COMMITS)
@@ -48,15 +46,6 @@ def start(servers):
     for server in servers:
         server.start()
     wait_until(lambda: all("Serving" in server.log() for server in servers))
-
-
-@contextlib.contextmanager
-def giving_no_room_back(server):
-    """Holds its files open, so that a full disk stays full though it deletes a segment of its log."""
-    with contextlib.ExitStack() as stack:
-        for file in filter(Path.is_file, server.disk.rglob("*")):
-            stack.enter_context(file.open("rb"))
-        yield
 
 
 def assert_rows(fleet, facts):

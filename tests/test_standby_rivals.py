@@ -6,7 +6,7 @@ import signal
 
 import pytest
 from harness import (BAD_INPUT, DONE, NO, PATIENTLY, REFUSED, ROAMTREE, TIMEOUT_S, UNKNOWN, assert_one_sentence, lines,
-                     pause_when, request_id, roamtree, wait_until)
+                     pause, pause_when, request_id, roamtree, wait_until)
 from instants import following
 from last_release import LAST, LAST_LEVEL, needs_last_release
 from test_restore import MANY, halt, restoring
@@ -25,7 +25,7 @@ def test_a_feeder_that_wakes_after_its_successor_changes_nothing(new_cluster, tm
     main("put", "seat", "held")
     with following("backup", tmp_path, main) as follower, following("restore", tmp_path, standby) as feeder:
         feeder.catch_up()
-        feeder.process.send_signal(signal.SIGSTOP)
+        pause(feeder.process)
         load_rows(main)
         main("delete", "seat")
         follower.catch_up()
@@ -341,7 +341,7 @@ def test_a_standby_that_is_upgraded_in_the_middle_of_an_instant_takes_over(new_f
     with (following("backup", folder, main, program=LAST) as follower,
           following("restore", folder, standby, program=LAST) as feeder):
         feeder.catch_up()
-        feeder.process.send_signal(signal.SIGSTOP)
+        pause(feeder.process)
         load_rows(main)
         follower.catch_up()
         pause_when(feeder.process, lambda: standby("scan", "--limit", 1).stdout)

@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
-from harness import (BAD_INPUT, ROAMTREE, assert_one_sentence, free_ports, process_state, roamtree,
+from harness import (BAD_INPUT, ROAMTREE, assert_one_sentence, free_ports, pause, roamtree,
                      wait_until)
 from hostile import GREETING, connect, frame, protoc, server_id, tls_context
 
@@ -227,10 +227,8 @@ def test_a_flood_of_http_connections_is_turned_away_without_a_thread_for_each(cl
     address = f"127.0.0.1:{free_ports(1)}"
     process = new_gateway(cluster, "--http", address).process
     with contextlib.ExitStack() as held:
-        process.send_signal(signal.SIGSTOP)
+        pause(process)
         try:
-            wait_until(lambda: {process_state(int(thread.name))
-                                for thread in Path(f"/proc/{process.pid}/task").iterdir()} == {"T"})
             flood = [held.enter_context(connect(address, "127.0.0.9")) for _ in range(700)]
             for connection in flood:
                 connection.sendall(b"GET /")
@@ -260,9 +258,8 @@ def test_a_gateway_serves_its_clients_before_it_reads_all_that_strangers_sent(cl
     client = gateway.wire()
     assert client("AUTH", "open sesame") == "OK"
 
-    gateway.process.send_signal(signal.SIGSTOP)
+    pause(gateway.process)
     try:
-        wait_until(lambda: process_state(gateway.process.pid) == "T")
         for stranger in strangers:
             stranger.socket.sendall(b"PING\r\n" * 5000)
         client.send(["INFO"])

@@ -8,7 +8,7 @@ import time
 import pytest
 from harness import DONE, PATIENTLY, roamtree, wait_until
 from load import under_load
-from test_disk_faults import fill_up, mount_small_disk  # noqa: F401 (a fixture)
+from test_disk_faults import fill_up, giving_no_room_back, mount_small_disk  # noqa: F401 (a fixture)
 
 
 def on_every_server(fleet, command):
@@ -48,10 +48,11 @@ def test_a_deleted_log_waits_for_the_room_to_be_put_back(mount_small_disk, new_f
     server = fleet.servers[0]
     with under_load(fleet):
         server.pause()
-        shutil.rmtree(server.disk / "log")
-        ballast = fill_up(server)
-        server.resume()
-        wait_until(lambda: "Cannot put back" in server.log())
+        with giving_no_room_back(server):
+            shutil.rmtree(server.disk / "log")
+            ballast = fill_up(server)
+            server.resume()
+            wait_until(lambda: "Cannot put back" in server.log())
         ballast.unlink()
         fleet.await_health()
         fleet.assert_none_has_ended(fleet.servers)

@@ -9,7 +9,7 @@ import time
 
 import pytest
 from fleet import DIALS, shimmed
-from harness import BUILD, PATIENTLY, REFUSED, ROAMTREE, TIMEOUT_S, free_ports, roamtree
+from harness import BUILD, PATIENTLY, REFUSED, ROAMTREE, TIMEOUT_S, free_ports, pause, roamtree
 from hostile import HungUp, Link, tls_context
 
 YEAR_S = 365 * 24 * 3600
@@ -116,7 +116,7 @@ def test_so_it_has_for_a_client_that_does_nothing_in_between(new_fleet, tmp_path
         if meanwhile == "is idle":
             set_dials(skipped_s=700)
             time.sleep(3)
-        client.send_signal(signal.SIGSTOP)
+        pause(client)
         os.waitpid(client.pid, os.WUNTRACED)
         set_dials(skipped_s=700, wall_error_s=20 * YEAR_S,
                   clock_sets=2 if meanwhile == "is stopped" else 0)

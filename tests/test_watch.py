@@ -12,7 +12,7 @@ import sys
 import threading
 
 import pytest
-from harness import NO, PATIENTLY, REFUSED, ROOT, TIMEOUT_S, assert_one_sentence, lines, wait_until
+from harness import NO, PATIENTLY, REFUSED, ROOT, TIMEOUT_S, assert_one_sentence, lines, pause, wait_until
 from spread import FILLER, ROWS, SMALL_NODES, apart, by_group
 from test_python import WITH_PACKAGE, raised, roamtree
 from test_tutorial import blocks
@@ -40,7 +40,7 @@ def test_a_watcher_that_falls_behind_is_told_and_slows_no_writer(new_cluster):
     cluster = new_cluster()
     with watching(cluster) as watcher, client_of(cluster) as index:
         watcher.batch()
-        watcher.process.send_signal(signal.SIGSTOP)
+        pause(watcher.process)
         # Each leaves 32 KiB in the stream, with the value that it replaced.
         for _ in range(600):
             index.put("big", "v" * 16384)
