@@ -1,11 +1,13 @@
 """Disks come back old, empty or damaged, fill up, and fail."""
 
 import collections
+import contextlib
 import errno
 import os
 import shutil
 import struct
 import subprocess
+from pathlib import Path
 
 import pytest
 from harness import DISK_FAILED, PATIENTLY, REFUSED, UNKNOWN, wait_until
@@ -283,8 +285,10 @@ def test_failing_disks(new_fleet, error):
             server.start()
 
 
-def test_a_slow_disk_is_relieved_of_its_groups(new_fleet):
-    fleet = new_fleet()
+def test_a_slow_disk_is_relieved_of_its_groups(mount_small_disk, new_fleet):
+    # Only a member that has not itself been slow for a minute takes over, so the disks are apart
+    # from the one that other tests and builds keep busy.
+    fleet = new_fleet(prepare=lambda fleet: [mount_small_disk(server.disk, 2048) for server in fleet.servers])
     with under_load(fleet) as load:
         slow = fleet.home_of("a")
         slow.set_dials(log_delay_ms=200)
@@ -333,6 +337,15 @@ def fill_up(server):
         while True:
             file.write(bytes(1 << 20))
     return ballast
+
+
+@contextlib.contextmanager
+def giving_no_room_back(server):
+    """Holds a stopped server's files open, so that a full disk stays full when it lets some go."""
+    with contextlib.ExitStack() as stack:
+        for file in filter(Path.is_file, server.disk.rglob("*")):
+            stack.enter_context(file.open("rb"))
+        yield
 
 
 @pytest.mark.parametrize("restarts_with_room", [False, True], ids=["runs-on", "restarts-with-room"])
