@@ -86,6 +86,10 @@ pb::Packet* PacketOpener::open(LinkId from, std::string_view bytes, Instant now)
     peer.clock.read_stamps(packet, *peer.packet_at, clock_);
   }
   if (packet.has_signal()) hear_signal(peer);
+  if (const std::optional<Distance> distance = peer.clock.distance();
+      distance && peer.clock.measured_at() == now) {
+    peer.queue.note_round_trip(distance->round_trip, peer.path.round_trip(), now);
+  }
   // A newer link from this peer may have come and gone. And the copies of a cloned client share an
   // ID until they notice each other, so a client is answered where it last spoke.
   const bool is_client = !address_.empty() && peer.address.empty() && packet.steady_ms() == 0;

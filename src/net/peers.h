@@ -18,6 +18,7 @@
 #include "flow/path.h"
 #include "net/aliases.h"
 #include "net/duplicate_filter.h"
+#include "net/link_queue.h"
 #include "net/padding.h"
 #include "net/peer_clock.h"
 #include "proto/packet.pb.h"
@@ -99,6 +100,7 @@ class Peers {
     std::optional<Instant> packet_at;
     PeerClock clock;
     flow::Path path;
+    LinkQueue queue;
     Instant sent_at{};
     // When its packet must leave; kNever while there is nothing to send.
     Instant due_at = kNever;
@@ -110,8 +112,6 @@ class Peers {
     std::string encoded;
     // About the longest that it has lately been.
     size_t usual_encoded_bytes = 0;
-    // About what it has been sent in the last 50 ms before that packet left.
-    size_t lately_sent_bytes = 0;
     int continuations = 0;
     // Whether the peer itself should answer any of them.
     bool asks = false;

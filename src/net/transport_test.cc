@@ -105,19 +105,23 @@ TEST_F(TransportTest, OnlyAModestCallerMayAddToAQueueBetweenServers) {
   modest.set_priority(kTopPriority);
   send_to(server);
   EXPECT_FALSE(transport.would_clog(server, greedy));
-  network.unread_bytes = 1 << 20;
+  network.unread_bytes = 3 << 20;
   EXPECT_TRUE(transport.would_clog(server, greedy));
   network.unread_bytes = 1 << 30;
   EXPECT_FALSE(transport.would_clog(server, modest));
 
-  // Now the queue is in the kernel, and shows in a late echo.
+  // Now the queue is in the kernel, and shows in echoes that stay late.
   network.unread_bytes = 0;
-  pb::Packet late;
-  late.ParseFromString(packet_from(server, kCluster, to_unix_ms(clock.wall())));
-  late.set_echoed_steady_ms(to_unix_ms(clock.wall() - 500ms));
-  ASSERT_NE(transport.open(kDialled, late.SerializeAsString(), clock.now()), nullptr);
-  EXPECT_TRUE(transport.would_clog(server, greedy));
+  for (const bool has_stood : {false, true}) {
+    clock.elapsed += 200ms;
+    pb::Packet late;
+    late.ParseFromString(packet_from(server, kCluster, to_unix_ms(clock.wall())));
+    late.set_echoed_steady_ms(to_unix_ms(clock.wall() - 500ms));
+    ASSERT_NE(transport.open(kDialled, late.SerializeAsString(), clock.now()), nullptr);
+    EXPECT_EQ(transport.would_clog(server, greedy), has_stood);
+  }
   clock.elapsed += 2s;
+  transport.flush();
   EXPECT_FALSE(transport.would_clog(server, greedy));
 }
 
@@ -138,32 +142,12 @@ TEST_F(TransportTest, TheLateEchoOfAServerThatWasPausedIsSoonForgotten) {
 TEST_F(TransportTest, EachPriorityBelowTheTopAllowsALongerQueue) {
   pb::Continuation continuation;
   send_to(server);
-  network.unread_bytes = 600 << 10;
+  network.unread_bytes = 3 << 20;
+  transport.post_replies(server, flow::Urgency::kAtOnce, std::string(2 << 20, 'x'));
   continuation.set_priority(1);
   EXPECT_TRUE(transport.would_clog(server, continuation));
   continuation.set_priority(2);
   EXPECT_FALSE(transport.would_clog(server, continuation));
-}
-
-TEST_F(TransportTest, APacketNoLargerThanTheLinkHasBeenCarryingIsNoQueue) {
-  pb::Continuation greedy;
-  greedy.set_priority(0);
-  const std::string replies(200 << 10, 'x');
-  const auto owe = [&](int count) {
-    for (; count > 0; count--) transport.post_replies(server, flow::Urgency::kAtOnce, replies);
-    return transport.would_clog(server, greedy);
-  };
-  EXPECT_TRUE(owe(2));
-  for (int turn = 0; turn < 20; turn++) {
-    transport.flush();
-    clock.elapsed += 5ms;
-    EXPECT_FALSE(owe(1));
-  }
-  EXPECT_FALSE(owe(5));
-  network.unread_bytes = 300 << 10;
-  EXPECT_TRUE(owe(0));
-  network.unread_bytes = 0;
-  EXPECT_TRUE(owe(10));
 }
 
 TEST_F(TransportTest, SendsOnePacketForEachPeerAndTurn) {
