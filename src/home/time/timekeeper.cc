@@ -119,6 +119,8 @@ void Timekeeper::look_at_clocks(Instant now, bool follows_at_once) {
   }
   int64_t by_ms = judge_wall_clocks(votes, wanted);
   if (follows_at_once) by_ms = votes.plain_wall_lead_ms(settings_.least_relabelling);
+  // The same clocks may yet vouch for a later vote by the old lead, and the time would move twice.
+  if (round_ && wanted.has_synchronised_lead_ms()) by_ms = std::min<int64_t>(by_ms, 0);
   if (by_ms > 0) {
     // New anchors, and the votes of members that were paused, are behind the last stamp. That
     // moves with them, and must not pass the wall clocks.
