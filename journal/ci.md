@@ -156,5 +156,29 @@ Three of four full runs had failed, each in one test of real processes.
 | A server ran on with a disk that was full beforehand | Seen again twice in about 90 starts. It had deleted a segment of its log before its first tick, and saved both copies of its identity in that room. That is right | The test holds the files open, so deleting frees nothing. In about 370 starts it always stopped, three times after such a deletion |
 | A slow disk was not relieved | Not seen again. Its peers must not have waited 20 ms in the last minute, for a core or for the disk that builds share | Its servers have disks in memory, and the next row gives them cores |
 | Calls were refused in two tests that allow no error | At a load of 110, servers waited 50 ms for a core and marked their replies, so the client's windows closed. Linux shares the cores among sessions first, and `nice` counts only within one. All the tests' servers together thus had the share of one other program | A timed job has a session of its own, with 28 times the usual weight |
+| Five tests under sanitizers timed out | The same. Their servers did not bear 500 calls a second | The same |
+| A server whose log was deleted never said that it lacked room | Its log shows that it put the files back, on a disk with no room. It must have let other files go | The test holds those open, as above |
 
 The first guess for the holds was a stall or a move that the test's excuses missed. Pausing servers at random for up to 60 ms showed no case in 970 pairs.
+
+Reading found that a pause was taken to have acted once one thread had stopped, or at once. Tests now wait for every thread.
+
+### Two seeds of 4,096
+
+Any change to the packets deals every seed anew, so each release meets the rarest faults afresh. Neither of these came from flat calls.
+
+- **A load skipped a row that had not ended.** Two members of three had been paused for a second, with their clocks. The home relabelled the time, which moves every anchor, while a round of anchoring was still open. The clocks' logged lead is not renewed during a round, so it then vouched for the vote of the third member, and the time moved by that second again. No hold with a time to live ended early, but the group stayed a second ahead.
+  A group whose clocks are synchronised is now relabelled forwards only between rounds. `PauseOfTwoMembers.IsNotBothRelabelledAndVouchedFor` fails without that.
+- **An `atomic` found a hold after its expiry time.** A group was replacing a dead member, had demoted it and the newcomer, and then one of its two voters rebooted. Two of four clocks are not most, so the outage of 437 ms counted as nothing. A later hold lasted just its time, but was named by a time that was so far behind. [The manual](../docs/time.md) allows both, and the simulator's check did not.
+  It now excuses the lag that such a group logs, after a reboot, and up to a second. To let two of four clocks vouch was not taken: it would trade a late hold for the risk of an early one.
+
+### Runs
+
+All were on a machine with a load of 80 to 150.
+
+| Run | Result |
+|---|---|
+| The whole, before these fixes | Three tests of real processes failed, five under sanitizers, and two seeds |
+| `processes` and `plain_timed`, twice | Passed, in 504 and 515 s |
+| Real processes with the thread sanitizer, and with the address sanitizer | Passed, in 166 and 159 s |
+| `plain_units`, `tidy`, `other_seeds`, `scripts/demo` | Passed |

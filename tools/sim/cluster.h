@@ -150,6 +150,7 @@ class Cluster {
   Duration excused_lateness(Instant end) const;
 
  private:
+  void look_at(SimulatedServer& server);
   Instant when_a_skip_now_is_known() const;
   admin::AdminResult administer(SimulatedAdmin::Request request);
 
@@ -162,6 +163,9 @@ class Cluster {
   std::function<void(SimulatedServer&)> watch_;
   // When the wall clock of a server was first wrong.
   Instant walls_wrong_from_ = kNever;
+  // The most that a group with many demoted members has been behind, and when one first was.
+  Duration unvouched_lag_{};
+  Instant unvouched_since_ = kNever;
   Duration skipped_{};
   Duration furthest_{};
   Instant skip_is_known_at_{};
