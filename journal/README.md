@@ -97,10 +97,10 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [gathered-leaders](gathered-leaders.md) | One leader for each set of members, on the machine that loses least time |
 | [slow-relays](slow-relays.md) | Clients leave a slow relay within two seconds |
 | [flat-client](flat-client.md) | A call is a slot at its client, and becomes an object in place |
+| [flat-waiting](flat-waiting.md) | Calls wait flat, and an overload is judged by how long they have waited |
 | [sending-thread](sending-thread.md) | A second thread writes a busy server's packets |
 | [cost-of-a-turn](cost-of-a-turn.md) | The waits of a relayed call, links that take turns, and spinning |
 | [takeovers](takeovers.md) | Followers replace a silent leader within its lease |
-| [growing-queues](growing-queues.md) | An overload is a queue that has grown for three seconds |
 | [cold-clients](cold-clients.md) | Routes in linear time, which did not mend the cold start |
 | [moves-on-noise](moves-on-noise.md) | Only load that lasts, and does not shrink, moves a range |
 | [waiting-in-the-price](waiting-in-the-price.md) | Fixed prices for mirrors, and checks that overlap |

@@ -21,7 +21,7 @@ Each call had two objects and a continuation. It read the clock twice, and looke
 | Rows that unpack when they are first read | Not built. Every caller in this project reads all its rows, so the cost would only move from the library to its caller. `Rows` would also need a lock, since two threads may read one |
 
 A section holds one number of the session, below those of its writes, and so keeps them all unacknowledged until its last call ends.
-A call that must wait for its window is an object, but leaves in a section with its neighbours, as retries do. So servers stay cheap in an overload, though clients do not.
+A call that must wait for its window was an object at first, and [now stays flat](flat-waiting.md). An object's attempts still leave in sections.
 Below feature level 9, and under the policies `ship` and `fetch`, every call is an object. So is a write with `should_give_up`, or with a value of 16 KiB.
 
 A flat call reads no clock when it starts. Without `own_thread`, its timeout therefore counts from the client's next turn.

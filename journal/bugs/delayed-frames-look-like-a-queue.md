@@ -23,7 +23,7 @@ Nine servers, 100 clients on six cores, `--rtt-ms 2`, 500,000 keys, a timeout of
 | **With this change** | 0.03, 0.03, 0.02 | About 4,000; 0; 0 | 229, 240, 229 | 230, 195, 76 |
 | That, and no moves for load (`--lend-above 1`) | 0.05 | About 8,400 | 219 | 309 |
 
-So 0.6.0 has the same fault. It probably had fewer errors only because it [began to refuse later](../growing-queues.md), which these short runs hardly reach. That was not tested.
+So 0.6.0 has the same fault. It probably had fewer errors only because it [began to refuse later](../replaced/growing-queues.md), which these short runs hardly reach. That was not tested.
 The bound of 4 MiB was added after these runs, whose packets are a tenth of it.
 
 ## Wrong guesses, and what remains

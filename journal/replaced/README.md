@@ -11,6 +11,7 @@
 | [relays-by-price](relays-by-price.md) | Whether to go through a relay, and which |
 | [pacing](pacing.md) | How long to let work gather |
 | [hot-ranges](hot-ranges.md) | Cutting by load, and spreading a bulk load |
+| [growing-queues](growing-queues.md) | An overload as one window's queue that has grown for three seconds |
 | [overload](overload.md) | Lanes, the lobby, and serving on at three times capacity |
 | [relays](relays.md) | Packets on a fleet |
 | [carriers](carriers.md) | Where a crowd's hot slices live, and what set the tail at the peak |

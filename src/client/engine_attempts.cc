@@ -326,14 +326,13 @@ void Engine::reroute_queued_calls() {
       return owner && owner->group != group;
     };
     for (const Windows::Ticket& ticket : windows_.recall(group, has_moved)) {
+      RT_REACHED("client: a queued call followed its keys");
       if (const auto window = flat_calls_.window_for(ticket.serial)) {
-        RT_REACHED("client: a queued flat call followed its keys");
         windows_.queue(windows_.window_of(*window), ticket, /*is_new=*/false, clock_.now());
         continue;
       }
       PendingCall* pending = find_queued(ticket);
       if (pending == nullptr || is_too_late(*pending, clock_.now())) continue;
-      RT_REACHED("client: a queued call followed its keys");
       attempt(*pending);
     }
   }

@@ -371,7 +371,7 @@ void FlatCalls::post(Section& section) {
     }
     engine_.walker_.shipper().note_shipped(calls.server, calls.header, calls.reads, calls.writes);
     engine_.transport_.tracer().sample(calls.header, calls.bytes, calls.reads + calls.writes,
-                                       section.to.at);
+                                       section.to.at - section.least_age);
     post(calls);
   }
   sections_.note_ended(section, 1);

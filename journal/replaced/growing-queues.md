@@ -1,6 +1,8 @@
 # An overload is a queue that has grown for three seconds
 
-A client's [window](../src/client/windows.h) used to refuse only once it held three seconds of calls. It now also does so once its queue has grown steadily for three seconds.
+[One judgement for all windows](../flat-waiting.md) has replaced this.
+
+A client's [window](../../src/client/windows.h) used to refuse only once it held three seconds of calls. It now also does so once its queue has grown steadily for three seconds.
 While any window refuses, the others wait out only a quarter of a second, since an overloaded cluster keeps moving its ranges.
 A retry at the head of a queue counts from its call's start, where it used to hide the backlog.
 With relays, the calls in flight fell from 1.1 million to 350,000, and recovery from 4 s to 2.
