@@ -46,7 +46,7 @@ By the strict rule neither build bore 3M for 65 s. The hosts' noise changed from
 |---|---|---|---|---|
 | The load, in seconds: flat; 0.8.0; flat | 72; 72; 65 | 78; 78; 70 | 100; 81; 76 | Not sampled |
 | p99 at 3M for 65 s | 97 | 106 | 139 | The last three lost 1.9 to 2.1 cores to their hosts, and the median machine 0.45 |
-| p99 in the first run at 4.5M | 88 | 96 | Timed out | One machine, which lost 2.1 cores and did not return its sample |
+| p99 in the first run at 4.5M | 88 | 96 | Timed out | It lost 2.1 cores to its host, and had all the failed calls |
 
 These are cores of 4 in the first run at 4.5M, on the median machine of each kind. *Outside* is mostly the network.
 
