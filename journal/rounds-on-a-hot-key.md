@@ -1,10 +1,10 @@
 # Rounds on a hot key
 
-**Decision.** A gateway keeps two waiting writes to a key in order if they came two rounds apart, or 0.1 s if that is longer. A *round* is the time of one write to that key, as measured.
-A short queue that has been delayed runs one write at a time. No write is refused for having been read late:
-after a pause the gateway reads every connection first, and runs what has gathered in the order in which it came.
-That ends [D38](bugs/D38-a-hot-key-far-from-its-home.md), [D39](bugs/D39-pipelines-that-gather-in-a-pause.md) and [D40](bugs/D40-sets-between-waiting-dels.md), and reopens a part of [D28](bugs/D28-a-write-that-came-in-a-pause.md).
-The rule is in `gateway/write_queue.h`.
+**Decision.** A gateway keeps every write that may be 0.1 s old before later calls on its key, as 0.8.0 did. That costs a *round*: the time of one write.
+A long queue still catches up, because writes start together where their order is harmless: those with one condition, and those that a later plain `SET`, their *cover*, will replace.
+A covered write is answered only after its cover. A write that is read after a far later call is refused ([D28](bugs/D28-a-write-that-came-in-a-pause.md)).
+[D38](bugs/D38-a-hot-key-far-from-its-home.md), [D39](bugs/D39-pipelines-that-gather-in-a-pause.md) and [D40](bugs/D40-sets-between-waiting-dels.md) stay fixed. The rule is in `gateway/write_queue.h`.
+The first design, a window of two rounds, is told first. [Covers](#covers) replaced it, since it was less safe than 0.8.0.
 
 ## The problem
 
@@ -62,9 +62,36 @@ Writes a second to one key, and the slowest 1% of pipelines. Three servers, the 
 
 A few clients of a far key get two thirds of 0.8.0's rate, since each waits for the write that is running ([D25](bugs/D25-a-running-write-overtakes-a-sale.md)).
 
+## Covers
+
+The window let a given-up write race with a sale that came up to 0.5 s later, and this entry then said that no rule could keep that order and also catch up. **That was wrong.** The order of a round matters only for what it leaves in the row, and for who is told so.
+If one more put follows the whole round, the row is as if all had run in turn. So the last plain `SET` of a queue is left out of its round, and runs at the head of the next. The round's answers wait for it. That adds a round to their time, and takes none from the throughput.
+
+| Other options | Why not |
+|---|---|
+| Go back to a window of 0.1 s | D38 and D40 return |
+| Widen it only as far as a connection has shown patience | A client with a deadline for each call gives up sooner than it did before |
+| Hold a sale's answer until the earlier writers have acknowledged theirs | Each answer then waits for the one before, for up to 40 ms, and a proxy acknowledges for a client that has left |
+| Compare the writes' versions afterwards | Results have none |
+
+Those were judged by argument. The steps below ran in `HotKeyTest`'s simulated time, whose limits were not changed. Each cell has the answers in 30 s, and the longest wait.
+
+| Step | A write takes 200 ms | Far clients | `DEL`s among `SET`s |
+|---|---|---|---|
+| Each covered write chooses the last put | Passed | 1,573; 1,294 ms; 9 refused | Passed |
+| One cover at a time | 1,978; 800 ms | 1,729; 1,071 ms; 1 refused | 24,256; 569 ms |
+| A new cover only for writes behind the last | 2,264; 702 ms | 1,854; 927 ms | 26,227; 551 ms |
+| And covered writes pass running ones | 2,264; 702 ms | 2,049; 706 ms | 21,295; 630 ms |
+| **But only if their cover has been chosen** | 2,264; 702 ms | 2,091; 774 ms | 26,227; 551 ms |
+
+In those tests the oldest write of each round now takes effect last, and no answered write may have been undone by one that came 0.1 s before it. The five scripts of D38 to D40 passed on real processes, once each. The table of costs above was not measured again.
+
+Three or fewer writes now always run in turn, however young. That ends D25 for a seat that few want.
+
 ## What remains
 
-- On a key with four or more writes waiting, one that is given up unseen within the window has no order with its sale (D25). **There this is less safe than 0.8.0,** which kept that order after a delay, at one write a round. No rule can have both until the cluster keeps a client's writes to a key in order.
-- A write that is read only after its sale has been judged runs after it, as in 0.8.0 (D28). That takes a TLS handshake that was under way in the pause, or more input than twenty turns can read.
+- Among four or more, a write that is given up unseen within 0.1 s has no order with its sale, unless it is still waiting by then (D25). 0.8.0 had none either.
+- A delayed queue with neither one condition nor a plain `SET` runs one write a round, as in 0.8.0 ([D26](bugs/D26-a-hot-key-queued-for-good.md)). `GETSET`, and `IFEQ` with many values, are such.
+- A watch may show the writes of a covered round in any order. None of those that overtook an earlier one had been answered yet.
+- If a hold ends in the middle of a round of `NX`, a given-up one can take the key just after a later one was told no. It replaces nothing.
 - A pipeline whose command waits for a second behind a very long `DEL` counts as stalled, and its writes to keys that others have used are refused.
-- Over a round trip of 100 ms, pauses of 0.3 s still leave some pipelines a second without a reply, and so get them refused.

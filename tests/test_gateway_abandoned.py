@@ -337,3 +337,19 @@ def test_a_pipeline_whose_replies_are_lost_does_not_undo_a_sale(cluster, new_gat
     time.sleep(1.5)
     assert buyer("GET", key) == "sold"
     reset(late)
+
+
+def test_nor_over_tls_does_a_write_whose_close_never_comes(cluster, new_gateway, key, tmp_path):
+    context = tls(make_certs(tmp_path))
+    gateway = new_gateway(cluster, "--tls", tmp_path / "gateway")
+    late, buyer = gateway.wire(tls=context), gateway.wire(tls=context)
+    assert late("ECHO", "here") == "here"
+    assert buyer("SET", key, "sold") == "OK"
+    # As long as a retransmission takes at least.
+    time.sleep(0.3)
+    lose_what_comes_to(late)
+    late.send(("SET", key, "held"))
+    time.sleep(0.3)
+    wait_until(lambda: buyer("GET", key) == "sold")
+    reset(late)
+    assert buyer("GET", key) == "sold"

@@ -22,7 +22,7 @@ The guess is gone for running writes. Those that wait for the same writes start 
 
 ## What remains
 
-Two writes that come within 100 ms have no order unless the first has begun. For harm, it must be given up unseen while it waits, for a third client's write, its wave, the budget of rows or a paused gateway, and the second must arrive before that wait is 100 ms old. `AWriteThatIsGivenUpUnseenJustAfterItCameKeepsItsOrder` is expected to fail. [D26](D26-a-hot-key-queued-for-good.md) shows what one write at a time costs.
+Two writes that come within 100 ms have no order unless the first has begun. For harm, it must be given up unseen while it waits, for a third client's write, its wave, the budget of rows or a paused gateway, and the second must arrive before that wait is 100 ms old. Three or fewer writes now always run in turn, and `KnownIssueItDoesSoAmongManyToo` is expected to fail. [D26](D26-a-hot-key-queued-for-good.md) shows what one write at a time costs.
 
 For a write in a pipeline, the 100 ms count from the reply before it. A tester of clients showed that with a `DEL` that waited for the budget of rows, and erased a sale that came 0.6 s after it, in 10 of 10 rounds. The places of such a `DEL`, and of a long one, now count from when its pipeline began (`AReplyDoesNotMakeAWriteThatTakesItsPlaceLookNew`, which fails without that). Other writes still count from the reply, or a hot key's pipelines would run in single file.
 

@@ -1,7 +1,8 @@
 # D28: after a pause, a gateway ran a given-up write behind the sale that came seconds later
 
-**Status: fixed, but for a write that is read only after its sale has been judged.** A write that is read late is dated by when it reached the kernel, and one that waits for the budget of rows keeps its place.
-The refusals below, with their tests and `SegmentCount`, were taken out again, since they refused live clients. [Rounds on a hot key](../rounds-on-a-hot-key.md) has what replaced them. `AWriteThatIsReadOnlyAfterAFarLaterOneHasRunDoesNotUndoIt` is expected to fail.
+**Status: fixed.** A write that is read late is dated by when it reached the kernel, and one that waits for the budget of rows keeps its place.
+The refusals below, with their tests and `SegmentCount`, were taken out again, since they refused live clients. [Catching up](../rounds-on-a-hot-key.md) replaced them.
+One came back, for what the catching up misses: a write is refused if a call that came 0.1 s after its connection's *last* input has gone first. Calls that gather in a pause are sorted by that date, so they never meet it. `AWriteThatIsReadOnlyAfterAFarLaterOneHasRunDoesNotUndoIt` and `NorDoesOneThatTakesItsPlaceOnlyThen` have it.
 
 **Found by** a tester who checked a record of requests. A `SET` reached a paused gateway. Its client was cut off, gave up, and sold the key on a new connection. When the gateway woke, the old write replaced the sale, in 30 of 30 rounds. 0.8.0 did the same.
 

@@ -20,6 +20,9 @@ class Connection {
              Sequencer& sequencer, Instant now);
 
   void note_event(uint32_t epoll_events, Instant came_after);
+  void send_byte_ahead() {
+    if (stream_) stream_->send_byte_ahead();
+  }
   Conversation& conversation() { return conversation_; }
   Caller& caller() { return caller_; }
 

@@ -237,7 +237,8 @@ void Gateway::admit(net::Descriptor socket, std::string host) {
       tls_ ? Stream(std::move(socket), *tls_, *handshakes_, host, id) : Stream(std::move(socket));
   stream.note_event(0, none_waited_at_);
   Presence presence(arrival.connected_at(now, none_waited_at_), arrival.round_trip,
-                    stream.acknowledgement_detector());
+                    stream.acknowledgement_detector(),
+                    [this, id] { connections_.at(id)->send_byte_ahead(); });
   if (arrival.age >= kPause) presence.note_pause(now);
   Caller caller{id,
                 presence,

@@ -30,10 +30,10 @@ class HotKeyTest : public testing::Test, private Clock {
   }
   void run(Duration length) {
     for (const Instant until = time + length; time < until; time += 1ms) {
+      if (const auto effect = effects.find(time); effect != effects.end()) row = effect->second;
       while (!answers.empty() && answers.begin()->first <= time) {
         const auto [origin, result] = answers.extract(answers.begin()).mapped();
-        sequencer.note_result(origin, result);
-        reply(users[origin.connection]);
+        if (sequencer.note_result(origin, result)) reply(users[origin.connection]);
       }
       for (User& user : users) step(user);
       sequencer.release_held();
@@ -83,6 +83,9 @@ class HotKeyTest : public testing::Test, private Clock {
   }
   void reply(User& user) {
     answered++;
+    if (user.pipeline[user.command] != Call::Kind::kGet) {
+      EXPECT_GT(row, user.began_at - kLateAfter) << "An earlier write has undone this one.";
+    }
     longest_wait = std::max(longest_wait, time - user.began_at);
     user.caller.presence.note_reply(time);
     user.acknowledges_at = time + user.round_trip;
@@ -96,13 +99,22 @@ class HotKeyTest : public testing::Test, private Clock {
   Random random{1};
   std::deque<User> users;
   std::multimap<Instant, std::pair<Origin, Result>> answers;
+  // The row is when its write came. Of the writes that start together, the oldest takes effect
+  // last.
+  Instant row{};
+  std::map<Instant, Instant> effects;
   Sequencer sequencer{10s, *this,
                       [this](Origin origin, const Call& call, Timeout) {
+                        if (call.is_write()) {
+                          Instant& oldest =
+                              effects.emplace(time + write_time, kNever).first->second;
+                          oldest = std::min(oldest, users[origin.connection].began_at);
+                        }
                         answers.emplace(time + (call.is_write() ? write_time : write_time / 2),
                                         std::pair(origin, Result{}));
                       },
                       [this](Origin origin, const Result& result) {
-                        refused++;
+                        refused += result.ok() ? 0 : 1;
                         answers.emplace(time, std::pair(origin, result));
                       }};
 };

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <deque>
@@ -15,20 +16,30 @@ namespace roamtree::gateway {
 
 class KeyUses {
  public:
-  void note(Instant now, uint64_t connection, const Call& call);
+  // `came_at` is when the call reached the kernel, or later.
+  void note(Instant now, Instant came_at, uint64_t connection, const Call& call);
   // Whether a call of another connection may have used the key at `time` or later.
   bool by_another_since(Instant time, uint64_t connection, const std::string& key) const;
+  // Whether such a call that came at `time` or later may have used it.
+  bool by_a_call_from(Instant time, uint64_t connection, const std::string& key) const;
 
  private:
   struct Use {
-    void note(Instant now, uint64_t user);
+    void note(Instant now, Instant came_at, uint64_t user);
     Instant latest_not_by(uint64_t user) const {
       return user == connection ? latest_by_another : latest;
+    }
+
+    Instant latest_arrival_not_by(uint64_t user) const {
+      return user == connection ? latest_arrival_by_another : latest_arrival;
     }
 
     uint64_t connection = 0;
     Instant latest = Instant::min();
     Instant latest_by_another = Instant::min();
+    Instant latest_arrival = Instant::min();
+    // Of the calls before `connection` last took over, which may include its own.
+    Instant latest_arrival_by_another = Instant::min();
   };
   struct Generation {
     // By the key's hash.
@@ -38,9 +49,12 @@ class KeyUses {
   };
   struct Scan {
     KeyRange range;
-    uint64_t connection = 0;
-    Instant at{};
+    Use use;
   };
+
+  // Whether any use of the key counts. None from before `time` does.
+  bool has_use(Instant time, const std::string& key,
+               absl::FunctionRef<bool(const Use&)> counts) const;
 
   Generation newer_;
   Generation older_;

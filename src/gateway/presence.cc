@@ -23,9 +23,11 @@ constexpr size_t kBacklogBytes = 32 << 10;
 
 }  // namespace
 
-Presence::Presence(Instant opened_at, Duration round_trip, std::function<Delivery()> delivery)
+Presence::Presence(Instant opened_at, Duration round_trip, std::function<Delivery()> delivery,
+                   std::function<void()> send_byte_ahead)
     : hold_time_(std::min(kLeastHold + kRoundTripsToHold * round_trip, kMostHold)),
       delivery_(std::move(delivery)),
+      send_byte_ahead_(std::move(send_byte_ahead)),
       heard_at_(opened_at),
       replied_at_(opened_at),
       unconfirmed_(opened_at),
@@ -40,7 +42,8 @@ void Presence::note_input(Instant now, size_t bytes, bool has_unread, Instant ca
   if (bytes > 0 && busy_since_ == kNever) {
     busy_since_ = now;
     // So short a burst has been read to its end. But an old one shows nothing of the present.
-    if (bytes < kSegmentBytes && !departure_ && came_after > now - kLateAfter) heard_at_ = now;
+    if (bytes < kSegmentBytes && !departure_ && came_after > now - kLateAfter && !was_silent(now))
+      heard_at_ = now;
   }
   if (bytes > 0 && reads_ahead(now) && stalled_since(now) == kNever) read_ahead_at_ = now;
   if (bytes > 0) {
@@ -119,7 +122,9 @@ Presence::Verdict Presence::judge_write(Instant now, Duration held_for, Instant 
       (was_silent(now) || (is_backlogged_ && is_used_since(known_open_at(now - held_for))))) {
     return Verdict::kHold;
   }
-  return is_used_since(heard_at_) ? begin_once_acknowledged(now, is_used_since) : Verdict::kBegin;
+  if (!is_used_since(heard_at_)) return Verdict::kBegin;
+  if (was_silent(now) && replied_at_ <= busy_since_) send_byte_ahead_();
+  return begin_once_acknowledged(now, is_used_since);
 }
 
 bool Presence::has_given_up(Instant now) const {

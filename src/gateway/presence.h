@@ -16,7 +16,9 @@
 //     still sends what it holds. But one that is full of unread replies is gone once it is
 //     closed, so there any packet is evidence.
 //  2. Before the first reply to a burst of commands, nothing could draw a reset. So the burst is
-//     read to its end, where the close would be, or beyond what a closed socket can hold.
+//     read to its end, where the close would be, or beyond what a closed socket can hold. A burst
+//     that follows a silence may have been sent again, and its close lost. So its replies must be
+//     acknowledged too, and with TLS the first byte of the first is sent ahead for that.
 //
 // After a silence, or while the connection is *backlogged* with so much input that a close could
 // not get through, a write also waits a few round trips for a close or a reset that is on its way.
@@ -79,7 +81,11 @@ class Presence {
   // Tells whether another connection has used a write's key since a time.
   using IsUsedSince = absl::FunctionRef<bool(Instant)>;
 
-  Presence(Instant opened_at, Duration round_trip, std::function<Delivery()> delivery);
+  // `send_byte_ahead` gives the client something to acknowledge before a reply, if that is
+  // possible.
+  Presence(
+      Instant opened_at, Duration round_trip, std::function<Delivery()> delivery,
+      std::function<void()> send_byte_ahead = [] {});
 
   // Call it after each chance to read, even if that gave no bytes. None of them reached the
   // kernel before `came_after`.
@@ -124,6 +130,7 @@ class Presence {
   // How long a close or a reset may take to arrive, if no packet is lost.
   const Duration hold_time_;
   std::function<Delivery()> delivery_;
+  std::function<void()> send_byte_ahead_;
   // Uses before this need no more evidence.
   Instant heard_at_;
   // The times of three replies: the last, one that waits out `hold_time_`, and one that has.

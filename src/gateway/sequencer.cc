@@ -22,6 +22,27 @@ Result refusal(std::string message) {
   return {.outcome = Outcome::kRefused, .message = std::move(message)};
 }
 
+// The write has run, but one that was given up may have replaced it.
+Result uncovered() {
+  return {.outcome = Outcome::kUnknown,
+          .message = "The key was so busy that an earlier write may have taken effect afterwards."};
+}
+
+// Names the write's condition if its success makes that false, and is empty otherwise.
+std::string spent_condition(const Call& call) {
+  if (call.kind == Call::Kind::kInsert) return "absent";
+  const bool erases = call.kind == Call::Kind::kErase;
+  if (!call.write.if_value) return erases ? "present" : "";
+  return erases || call.value != *call.write.if_value ? "=" + *call.write.if_value : "";
+}
+
+// Whether it replaces any value, and tells nothing of that. A repeat of a request ID might not run.
+bool is_plain_put(const Call& call) {
+  const WriteOptions& write = call.write;
+  return call.kind == Call::Kind::kPut && !write.if_value && !write.if_present &&
+         !write.return_previous && !write.request_id;
+}
+
 // The part of a scan that comes before it reaches the key, if there is any.
 std::optional<Call> shorten(const Call& call, const std::string& key) {
   if (call.kind != Call::Kind::kScan || call.scan.limit == 0) return std::nullopt;
@@ -55,10 +76,13 @@ void Sequencer::take_place(Caller& caller, Ticket ticket, const std::string& key
   CallDate date = caller.presence.date_call(now);
   // No reply leaves while it waits, so the one before it is no evidence against later calls.
   date.earliest = std::min(date.earliest, caller.presence.busy_since());
-  add_write(caller, ++last_number_, key, date);
+  const Call erase{.kind = Call::Kind::kErase, .key = key};
+  add_write(caller, ++last_number_, erase, date);
+  writes_.at(last_number_).is_overtaken = is_overtaken(caller.connection, key, date);
+  if (ticket.call >= kMaxRows) queues_.at(key).note_later_wave(last_number_);
   places_.emplace(std::tuple(caller.connection, ticket.job, ticket.call), last_number_);
   unawaited_.emplace(std::pair(key, last_number_), &caller);
-  uses_.note(now, caller.connection, {.kind = Call::Kind::kErase, .key = key});
+  uses_.note(now, date.latest, caller.connection, erase);
 }
 
 void Sequencer::give_up_place(const Caller& caller, Ticket ticket) {
@@ -107,6 +131,14 @@ void Sequencer::refuse_overdue() {
       refuse_(waiting.origin, refusal(kTooLong));
       return true;
     });
+    std::erase_if(write.covered_answers, [&](const Answer& answer) {
+      if (answer.due > now) {
+        next = std::min(next, answer.due);
+        return false;
+      }
+      refuse_(answer.origin, uncovered());
+      return true;
+    });
   }
   next_timeout_ = std::max(next, now + kTimeBetweenSearches);
 }
@@ -124,7 +156,9 @@ void Sequencer::start_added() {
     std::ranges::stable_sort(added_, {}, [](const Waiting& each) { return each.date.latest; });
   }
   for (Waiting& waiting : std::exchange(added_, {})) {
+    // A write that waited until it was late would be refused.
     if (waiting.held_since == kNever &&
+        (!waiting.call.is_write() || waiting.date.latest + kLateAfter > reservation_.ends_at()) &&
         reservation_.defers(waiting.origin.connection, waiting.call)) {
       deferred_.push_back(std::move(waiting));
       continue;
@@ -145,7 +179,7 @@ void Sequencer::place_old_writes(Instant now) {
       return;
     }
     waiting.origin.number = ++last_number_;
-    add_write(*waiting.caller, last_number_, waiting.call.key, waiting.date);
+    add_write(*waiting.caller, last_number_, waiting.call, waiting.date);
     note_use(now, waiting);
   };
   for (Waiting& waiting : added_) place_if_old(waiting);
@@ -156,11 +190,12 @@ void Sequencer::judge(Waiting waiting) {
   if (waiting.call.is_write() && !admit_write(waiting)) return;
   note_use(waiting.since, waiting);
   const uint64_t number = waiting.origin.number;
+  if (is_plain_put(waiting.call)) queues_.at(waiting.call.key).offer_cover(number);
   if (start_or_wait(std::move(waiting), std::nullopt)) note_running(number);
 }
 
 void Sequencer::note_use(Instant now, const Waiting& waiting) {
-  uses_.note(now, waiting.origin.connection, waiting.call);
+  uses_.note(now, waiting.date.latest, waiting.origin.connection, waiting.call);
 }
 
 bool Sequencer::admit_write(Waiting& waiting) {
@@ -172,7 +207,12 @@ bool Sequencer::admit_write(Waiting& waiting) {
     return uses_.by_another_since(time, waiting.origin.connection, waiting.call.key);
   };
   const Instant safe_from = waiting.has_taken_place ? waiting.date.latest - kLateAfter : kNever;
-  const Presence::Verdict verdict = presence.judge_write(now, held_for, safe_from, is_used_since);
+  // Once it has its place, later calls wait for it.
+  const bool is_too_late = has_its_place(waiting) ? writes_.at(waiting.origin.number).is_overtaken
+                                                  : is_overtaken(waiting.origin.connection,
+                                                                 waiting.call.key, waiting.date);
+  const Presence::Verdict verdict =
+      is_too_late ? kRefuse : presence.judge_write(now, held_for, safe_from, is_used_since);
   if (verdict == kBegin || verdict == kRefuse)
     reservation_.note_write(now, waiting.origin.connection);
   if (verdict == kRefuse || (verdict != kBegin && held_for >= timeout_)) {
@@ -189,7 +229,7 @@ bool Sequencer::admit_write(Waiting& waiting) {
     const uint64_t number = waiting.origin.number;
     const CallDate date = waiting.is_read_late ? waiting.date : CallDate{now, now};
     if (!has_its_place(waiting)) {
-      add_write(*waiting.caller, number, waiting.call.key, date);
+      add_write(*waiting.caller, number, waiting.call, date);
       if (verdict != kBegin) note_use(now, waiting);
     }
     if (may_have_left) queues_.at(waiting.call.key).note_blocking(number);
@@ -206,12 +246,16 @@ bool Sequencer::admit_write(Waiting& waiting) {
   return false;
 }
 
-void Sequencer::add_write(const Caller& caller, uint64_t number, const std::string& key,
-                          CallDate date) {
+bool Sequencer::is_overtaken(uint64_t connection, const std::string& key, CallDate date) const {
+  const Instant far_later = date.latest + kLateAfter;
+  return far_later <= clock_.now() && uses_.by_a_call_from(far_later, connection, key);
+}
+
+void Sequencer::add_write(const Caller& caller, uint64_t number, const Call& call, CallDate date) {
   const auto has_departed = std::make_shared<std::atomic<bool>>(caller.presence.has_departed());
   const WriteQueue::Member member{number, caller.connection, date};
-  queues_[key].add(member);
-  writes_.emplace_hint(writes_.end(), number, Write{member, key, has_departed, {}});
+  queues_[call.key].add(member, spent_condition(call));
+  writes_.emplace_hint(writes_.end(), number, Write{member, call.key, has_departed});
 }
 
 void Sequencer::stop_retries_if_departed(Waiting& waiting) {
@@ -255,9 +299,19 @@ bool Sequencer::start_or_wait(Waiting waiting, Timeout timeout) {
     shortened_.emplace(origin.number, std::move(waiting));
     start_(origin, std::move(*shortened), timeout);
   } else {
+    if (waiting.call.is_write()) queues_.at(waiting.call.key).note_start(origin.number);
     start_(origin, std::move(waiting.call), timeout);
   }
   return true;
+}
+
+void Sequencer::await_cover(const std::string& key, Answer answer) {
+  const auto queue = queues_.find(key);
+  const std::optional<uint64_t> cover =
+      queue == queues_.end() ? std::nullopt : queue->second.cover_for(answer.origin.number);
+  if (!cover) return refuse_(answer.origin, uncovered());
+  next_timeout_ = std::min(next_timeout_, answer.due);
+  writes_.at(*cover).covered_answers.push_back(std::move(answer));
 }
 
 Timeout Sequencer::time_left(const Waiting& waiting) const {
@@ -285,8 +339,10 @@ Sequencer::Write* Sequencer::write_to_wait_for(const Waiting& waiting) {
   auto high = range->high.empty() ? queues_.end() : queues_.lower_bound(range->high);
   const Instant now = clock_.now();
   while (low != high) {
-    const WriteQueue& queue = (waiting.call.scan.reverse ? --high : low++)->second;
-    if (const auto number = queue.write_to_wait_for(call, now)) return &writes_.at(*number);
+    WriteQueue& queue = (waiting.call.scan.reverse ? --high : low++)->second;
+    const WriteQueue::Verdict verdict = queue.judge(call, now);
+    if (verdict.write_to_wait_for) return &writes_.at(*verdict.write_to_wait_for);
+    if (verdict.needs_cover) own->second.cover_due = waiting.since + timeout_;
   }
   return nullptr;
 }
@@ -294,7 +350,12 @@ Sequencer::Write* Sequencer::write_to_wait_for(const Waiting& waiting) {
 bool Sequencer::note_result(const Origin& origin, const Result& result) {
   const auto write = writes_.find(origin.number);
   if (write != writes_.end() && (result.ok() || result.outcome == Outcome::kNo)) {
-    queues_.at(write->second.key).note_answer(write->second.started_at, clock_.now());
+    const Write& answered = write->second;
+    queues_.at(answered.key).note_answer(answered.started_at, clock_.now());
+    const bool is_answer = answered.cover_due == kNever;
+    if (!is_answer) await_cover(answered.key, {origin, result, answered.cover_due});
+    note_end(origin, result.ok());
+    return is_answer;
   }
   note_end(origin);
   auto scan = shortened_.extract(origin.number);
@@ -309,7 +370,7 @@ bool Sequencer::note_result(const Origin& origin, const Result& result) {
   return false;
 }
 
-void Sequencer::note_end(const Origin& origin) {
+void Sequencer::note_end(const Origin& origin, bool has_covered) {
   const auto found = writes_.find(origin.number);
   if (found == writes_.end()) return;
   Write ended = std::move(found->second);
@@ -317,6 +378,13 @@ void Sequencer::note_end(const Origin& origin) {
   const auto queue = queues_.find(ended.key);
   queue->second.erase(ended.member);
   if (queue->second.is_empty()) queues_.erase(queue);
+  for (Answer& answer : ended.covered_answers) {
+    if (has_covered) {
+      refuse_(answer.origin, std::move(answer.result));
+    } else {
+      await_cover(ended.key, std::move(answer));
+    }
+  }
   std::vector<uint64_t> started;
   for (Waiting& waiting : ended.followers) {
     const Timeout left = time_left(waiting);

@@ -6,7 +6,8 @@
 //     (write_queue.h). A write has its *place* in that order once it may begin. It has it sooner if
 //     it was read late, has been held for a tenth of a second, or waits in its pipeline
 //     (pipeline.h). Calls that are read late go in the order of their connections' last input,
-//     since a client gives up only after that.
+//     since a client gives up only after that. A write that is read only after a far later call to
+//     its key has been judged is refused.
 //  3. The running writes of a client that has left soon stop being retried. If one then ends in
 //     "unknown", the library keeps it before all later calls (client/abandoned_writes.h).
 //  4. A call is judged only after the gateway has polled its sockets once more, and so has heard of
@@ -90,9 +91,11 @@ class Sequencer {
   Instant next_timeout() const { return next_timeout_; }
   // Call it after a poll, once the departures that the poll showed have been noted.
   void start_added();
-  // Returns false if the result is no answer, and the call will be started or refused once more.
+  // Returns false if the result is no answer yet. The call is then started once more, or its answer
+  // is given to `refuse`.
   bool note_result(const Origin& origin, const Result& result);
-  void note_end(const Origin& origin);
+  // `has_covered` tells that the call is a write which has taken effect.
+  void note_end(const Origin& origin, bool has_covered = false);
 
   // It may be called again for the same caller.
   void note_departure(Caller& caller, Departure departure);
@@ -111,6 +114,12 @@ class Sequencer {
     // The key at which a scan was last cut short.
     std::optional<std::string> shortened_at;
   };
+  // An answer that waits for a cover (write_queue.h).
+  struct Answer {
+    Origin origin;
+    Result result;
+    Instant due{};
+  };
   // A write that has its place.
   struct Write {
     WriteQueue::Member member;
@@ -119,6 +128,11 @@ class Sequencer {
     std::shared_ptr<std::atomic<bool>> has_departed;
     std::vector<Waiting> followers;
     Instant started_at = kNever;
+    // It had been overtaken when it got its place.
+    bool is_overtaken = false;
+    // If its answer must wait for a cover, the time at which that wait ends.
+    Instant cover_due = kNever;
+    std::vector<Answer> covered_answers;
   };
 
   // It precedes every judgement, so no call that came a tenth of a second later has gone first.
@@ -131,7 +145,8 @@ class Sequencer {
   bool has_its_place(const Waiting& waiting) const {
     return writes_.contains(waiting.origin.number);
   }
-  void add_write(const Caller& caller, uint64_t number, const std::string& key, CallDate date);
+  bool is_overtaken(uint64_t connection, const std::string& key, CallDate date) const;
+  void add_write(const Caller& caller, uint64_t number, const Call& call, CallDate date);
   // Returns its number, or zero if the call has taken no place.
   uint64_t claim_place(const Caller& caller, Ticket ticket);
   // Has the writes to the key that have taken places before this number start soon.
@@ -139,6 +154,7 @@ class Sequencer {
   void stop_retries_if_departed(Waiting& waiting);
   // Returns whether it has started.
   bool start_or_wait(Waiting waiting, Timeout timeout);
+  void await_cover(const std::string& key, Answer answer);
   Timeout time_left(const Waiting& waiting) const;
   void note_running(uint64_t number);
   // Returns null if the call need not wait. For a scan, it is the write that it would reach first.

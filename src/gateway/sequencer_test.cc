@@ -22,10 +22,12 @@ class SequencerTest : public testing::Test, private Clock {
   // A connection is made when it is first named.
   Caller& caller(uint64_t connection) {
     Caller fresh{connection,
-                 Presence(time, 1ms,
-                          [this] {
-                            return Delivery{!replies_arrive, silent_while_full, since_input};
-                          }),
+                 Presence(
+                     time, 1ms,
+                     [this] {
+                       return Delivery{!replies_arrive, silent_while_full, since_input};
+                     },
+                     [this] { bytes_sent_ahead++; }),
                  [this] { return kernel_has_seen_close; }, [] {}, [this] { return keys_to_write; }};
     return callers.try_emplace(connection, std::move(fresh)).first->second;
   }
@@ -63,8 +65,8 @@ class SequencerTest : public testing::Test, private Clock {
     sequencer.start_added();
   }
   void end(const std::string& name) { sequencer.note_end(running.extract(name).mapped().origin); }
-  void answer(const std::string& name) {
-    sequencer.note_result(running.extract(name).mapped().origin, {});
+  bool answer(const std::string& name) {
+    return sequencer.note_result(running.extract(name).mapped().origin, {});
   }
   // Shows how long a write to the seat takes, and leaves one running, whose name is "last".
   void make_busy(Duration write_time) {
@@ -75,6 +77,15 @@ class SequencerTest : public testing::Test, private Clock {
       answer(ending);
       wait_out_holds();
     }
+  }
+  // Four such writes, "1" to "4", have waited for "last" for so long that they may be given up.
+  void queue_four(Call call) {
+    make_busy(60ms);
+    for (const uint64_t connection : {1, 2, 3, 4}) {
+      call.value = std::to_string(connection);
+      send(connection, call);
+    }
+    time += 150ms;
   }
   std::vector<std::string> names() const {
     std::vector<std::string> names;
@@ -97,13 +108,18 @@ class SequencerTest : public testing::Test, private Clock {
   std::optional<Duration> silent_while_full;
   Duration since_input{};
   std::vector<std::string> keys_to_write;
+  size_t bytes_sent_ahead = 0;
   size_t refused = 0;
+  std::vector<Outcome> outcomes;
   Instant time{};
   Sequencer sequencer{10s, *this,
                       [this](Origin origin, const Call& call, Timeout timeout) {
                         running[call.value] = {origin, call, timeout};
                       },
-                      [this](Origin, const Result&) { refused++; }};
+                      [this](Origin, const Result& result) {
+                        refused++;
+                        outcomes.push_back(result.outcome);
+                      }};
 };
 
 TEST_F(SequencerTest, CallsWaitForARunningWriteThoughNothingShowsThatItsClientHasLeft) {
@@ -117,16 +133,66 @@ TEST_F(SequencerTest, CallsWaitForARunningWriteThoughNothingShowsThatItsClientHa
   EXPECT_THAT(names(), ElementsAre("b", "c", "d"));
 }
 
-TEST_F(SequencerTest, WritesThatCameTogetherStartTogetherHoweverLongTheyWaited) {
-  make_busy(60ms);
-  for (const uint64_t id : {1, 2, 3, 4}) send(id, {kPut, "seat", std::to_string(id)});
-  time += 150ms;
-  read_elsewhere("aisle");
+TEST_F(SequencerTest, OldWritesStartTogetherButAreAnsweredOnlyOnceALaterPutHasReplacedThem) {
+  queue_four({kPut, "seat"});
+  send(5, {kGet, "seat", "read"});
   end("last");
-  EXPECT_THAT(names(), ElementsAre("1", "2", "3", "4"));
+  EXPECT_THAT(names(), ElementsAre("1", "2", "3"));
+  EXPECT_FALSE(answer("3"));
+  EXPECT_FALSE(answer("2"));
+  EXPECT_TRUE(answer("1"));
+  EXPECT_THAT(outcomes, IsEmpty());
+  ASSERT_THAT(names(), ElementsAre("4"));
+  EXPECT_TRUE(answer("4"));
+  EXPECT_THAT(outcomes, ElementsAre(Outcome::kDone, Outcome::kDone));
+  EXPECT_THAT(names(), ElementsAre("read"));
 }
 
-TEST_F(SequencerTest, UnlessTheyAreFew) {
+TEST_F(SequencerTest, AndAreUnknownIfNoneDoes) {
+  queue_four({kPut, "seat"});
+  end("last");
+  for (const char* name : {"3", "2", "1"}) answer(name);
+  send(5, {kPut, "seat", "5"});
+  end("4");
+  EXPECT_THAT(outcomes, IsEmpty());
+  wait_out_holds();
+  end("5");
+  EXPECT_THAT(outcomes, ElementsAre(Outcome::kUnknown, Outcome::kUnknown));
+}
+
+TEST_F(SequencerTest, OrNoneDoesInTime) {
+  queue_four({kPut, "seat"});
+  end("last");
+  for (const char* name : {"3", "2", "1"}) answer(name);
+  pass(10s);
+  EXPECT_THAT(outcomes, ElementsAre(Outcome::kUnknown, Outcome::kUnknown));
+}
+
+TEST_F(SequencerTest, NoAnswerWaitsForAPutBehindALongDel) {
+  make_busy(60ms);
+  for (const uint64_t id : {1, 2, 3}) send(id, {kPut, "seat", std::to_string(id)});
+  sequencer.take_place(caller(3), {0, kMaxRows}, "seat");
+  send(4, {kPut, "seat", "4"});
+  time += 150ms;
+  end("last");
+  EXPECT_THAT(names(), ElementsAre("1"));
+}
+
+TEST_F(SequencerTest, OldWritesOfWhichOnlyOneCanSucceedStartTogether) {
+  queue_four({kInsert, "seat"});
+  send(5, {.kind = kErase, .key = "seat", .value = "release", .write = {.if_value = "1"}});
+  end("last");
+  EXPECT_THAT(names(), ElementsAre("1", "2", "3", "4"));
+  EXPECT_TRUE(answer("4"));
+}
+
+TEST_F(SequencerTest, OtherOldWritesKeepTheirOrder) {
+  queue_four({.kind = kPut, .key = "seat", .write = {.return_previous = true}});
+  end("last");
+  EXPECT_THAT(names(), ElementsAre("1"));
+}
+
+TEST_F(SequencerTest, AFewOldWritesRunInTurn) {
   make_busy(200ms);
   send(2, {kPut, "seat", "given up"});
   time += 150ms;
@@ -136,7 +202,7 @@ TEST_F(SequencerTest, UnlessTheyAreFew) {
   EXPECT_THAT(names(), ElementsAre("given up"));
 }
 
-TEST_F(SequencerTest, OrCanAllRunInTurnAtOnce) {
+TEST_F(SequencerTest, SoDoThoseThatCanAllRunInTurnAtOnce) {
   make_busy(2ms);
   send(2, {kPut, "seat", "given up"});
   time += 50ms;
@@ -147,7 +213,7 @@ TEST_F(SequencerTest, OrCanAllRunInTurnAtOnce) {
 }
 
 TEST_F(SequencerTest, ARoundThatAFaultHasProlongedLetsNoMoreWritesStartTogether) {
-  make_busy(40ms);
+  make_busy(20ms);
   for (const uint64_t connection : {1, 2, 3, 4}) {
     send(connection, {kPut, "seat", std::to_string(connection)});
     time += 100ms;
@@ -162,6 +228,15 @@ TEST_F(SequencerTest, AWriteThatIsGivenUpUnseenJustAfterItCameKeepsItsOrder) {
   send(2, {kPut, "seat", "given up"});
   time += 50ms;
   send(3, {kPut, "seat", "sale"});
+  end("another's");
+  EXPECT_THAT(names(), ElementsAre("given up"));
+}
+
+TEST_F(SequencerTest, KnownIssueItDoesSoAmongManyToo) {
+  send(1, {kPut, "seat", "another's"});
+  send(2, {kPut, "seat", "given up"});
+  time += 50ms;
+  for (const char* name : {"sale", "third", "fourth"}) send(name[0], {kPut, "seat", name});
   end("another's");
   EXPECT_KNOWN_ISSUE("D25", !running.contains("sale"));
 }
@@ -200,7 +275,18 @@ TEST_F(SequencerTest, AWriteThatIsReadOnlyAfterAFarLaterOneHasRunDoesNotUndoIt) 
   since_input = 1s;
   send(1, {kPut, "seat", "given up"});
   wait_out_holds();
-  EXPECT_KNOWN_ISSUE("D28", !running.contains("given up"));
+  EXPECT_THAT(names(), IsEmpty());
+  EXPECT_THAT(outcomes, ElementsAre(Outcome::kRefused));
+}
+
+TEST_F(SequencerTest, NorDoesOneThatTakesItsPlaceOnlyThen) {
+  caller(1).presence.note_input(time, 100, false);
+  time += 300ms;
+  read_elsewhere("seat");
+  sequencer.take_place(caller(1), {}, "seat");
+  send(1, {kErase, "seat", "given up"});
+  wait_out_holds();
+  EXPECT_THAT(outcomes, ElementsAre(Outcome::kRefused));
 }
 
 TEST_F(SequencerTest, AWriteThatCameInAPauseKeepsItsOrderWithALaterCommandBehindIt) {
@@ -453,11 +539,15 @@ TEST_F(SequencerTest, WritesThatCameFarApartStartInTurn) {
   EXPECT_THAT(names(), ElementsAre("b"));
 }
 
-TEST_F(SequencerTest, WritesThatHaveWaitedBrieflyRunTogether) {
+TEST_F(SequencerTest, ManyWritesThatHaveWaitedBrieflyRunTogether) {
   send(5, {kPut, "seat", "first"});
   send(1, {kPut, "seat", "a"});
+  for (const uint64_t connection : {6, 7})
+    send(connection, {kPut, "seat", std::to_string(connection)});
   send(2, {kPut, "seat", "b"});
   end("first");
+  end("6");
+  end("7");
   time += 1s;
   send(3, {kGet, "seat", "c"});
   send(4, {kGet, "aisle", "d"});
@@ -699,6 +789,25 @@ TEST_F(SequencerTest, AfterASilenceAWriteToAUsedKeyWaitsForACloseThatMayBeJustBe
   sequencer.note_departure(caller(1), Departure::kHungUp);
   pass(kOneHold);
   EXPECT_THAT(names(), ElementsAre("stayed"));
+}
+
+TEST_F(SequencerTest, AndSinceThatMayBeLostAgainUntilItsClientHasAcknowledgedSomething) {
+  caller(1);
+  time += 300ms;
+  read_elsewhere("seat");
+  time += 1ms;
+  caller(1).presence.note_input(time, 100, false, time);
+  replies_arrive = false;
+  send(1, {kPut, "aisle", "unused"});
+  pass(kOneHold);
+  EXPECT_EQ(bytes_sent_ahead, 0);
+  send(1, {kPut, "seat", "sent again"});
+  pass(50ms);
+  EXPECT_GT(bytes_sent_ahead, 0);
+  EXPECT_THAT(names(), ElementsAre("unused"));
+  replies_arrive = true;
+  pass(1ms);
+  EXPECT_THAT(names(), ElementsAre("sent again", "unused"));
 }
 
 TEST_F(SequencerTest, TheLibraryLearnsOfACloseThoughItWakesBeforeTheGateway) {

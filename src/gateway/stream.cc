@@ -202,10 +202,14 @@ void Stream::end_output() {
   shutdown(socket_.get(), SHUT_WR);
 }
 
-void Stream::probe() {
+void Stream::send_byte_ahead() {
   if (!tls_ || !is_established() || broken_ || output_ended_) return;
-  if (std::exchange(has_probed_, true) || !tls_->output().empty()) return;
+  if (is_one_byte_ahead_ || !tls_->output().empty()) return;
   is_one_byte_ahead_ = transmit({&kStartOfRecord, 1}) == 1;
+}
+
+void Stream::probe() {
+  if (is_established() && !std::exchange(has_probed_, true)) send_byte_ahead();
 }
 
 void Stream::acknowledge_now() const {

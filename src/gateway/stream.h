@@ -64,8 +64,10 @@ class Stream {
   // A sender that has lost packets holds its close back until its bytes are acknowledged, which the
   // kernel would put off for 40 ms.
   void acknowledge_now() const;
-  // With TLS, once: sends the first byte of the next reply's record, which is always the same. A
+  // With TLS: sends the first byte of the next reply's record, which is always the same. A
   // client that has closed answers with a reset, and one that has only finished sending does not.
+  void send_byte_ahead();
+  // The same, but only once in all.
   void probe();
   // Whether the client's last packet, such as its close, came a while after its last data.
   bool has_waited_since_sending() const;

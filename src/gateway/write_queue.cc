@@ -6,24 +6,26 @@
 namespace roamtree::gateway {
 namespace {
 
-constexpr int kRoundsPerWindow = 2;
 // So few run one at a time however long a round is. More would keep a far key's clients waiting
 // until they counted as stalled (presence.h).
 constexpr int kFewWrites = 3;
-// Rounds that take longer than this are slow for a fault, and clients do give up during those.
-constexpr Duration kLongestWindow = 500ms;
 
 }  // namespace
 
-void WriteQueue::add(const Member& write) {
+void WriteQueue::add(const Member& write, std::string condition) {
   by_earliest_.emplace(std::pair(write.date.earliest, write.number), write.connection);
-  by_latest_.emplace(std::pair(write.date.latest, write.number), write.connection);
+  if (condition.empty() || condition != last_condition_) last_run_ = write.number;
+  last_condition_ = std::move(condition);
+  runs_.emplace(write.number, last_run_);
 }
 
 void WriteQueue::erase(const Member& write) {
   by_earliest_.erase({write.date.earliest, write.number});
-  by_latest_.erase({write.date.latest, write.number});
+  runs_.erase(write.number);
   blocking_.erase(write.number);
+  puts_.erase(write.number);
+  covers_.erase(write.number);
+  later_waves_.erase(write.number);
 }
 
 void WriteQueue::note_answer(Instant started_at, Instant now) {
@@ -33,24 +35,40 @@ void WriteQueue::note_answer(Instant started_at, Instant now) {
   last_round_ = now - started_at;
 }
 
-std::optional<uint64_t> WriteQueue::write_to_wait_for(const Member& call, Instant now) const {
+WriteQueue::Verdict WriteQueue::judge(const Member& call, Instant now) {
+  const auto own = runs_.find(call.number);
+  const auto writes = std::ssize(runs_);
+  const bool may_join = own != runs_.end() && writes > kFewWrites && round_ * writes > kLateAfter;
+  const bool may_be_covered = may_join && !covers_.contains(call.number);
   // The last of several is the likeliest to end last.
-  const auto later = blocking_.lower_bound(call.number);
-  if (later != blocking_.begin()) return *std::prev(later);
-  const Duration window = std::clamp(kRoundsPerWindow * round_, kLateAfter, kLongestWindow);
-  if (const auto write = first_until(call.date.latest - window, by_latest_, call)) return write;
-  const auto writes = std::ssize(by_latest_);
-  if (writes > kFewWrites && round_ * writes > kLateAfter) return std::nullopt;
-  return first_until(now - kLateAfter, by_earliest_, call);
+  if (const auto later = blocking_.lower_bound(call.number); later != blocking_.begin()) {
+    // To choose a cover now would spend a round on few writes.
+    const bool has_cover = covers_.upper_bound(call.number) != covers_.end();
+    if (may_be_covered && has_cover) return {.needs_cover = true};
+    return {*std::prev(later)};
+  }
+  const Instant until = own != runs_.end() && writes <= kFewWrites ? kNever : now - kLateAfter;
+  const auto old = old_write(call.connection, may_join ? own->second : call.number, until);
+  if (old && may_be_covered && cover_for(call.number)) return {.needs_cover = true};
+  return {old};
 }
 
-std::optional<uint64_t> WriteQueue::first_until(Instant time, const DatedWrites& writes,
-                                                const Member& call) {
+std::optional<uint64_t> WriteQueue::cover_for(uint64_t number) {
+  // Each cover waits for the one before it, so no more are chosen than are needed.
+  if (const auto cover = covers_.upper_bound(number); cover != covers_.end()) return *cover;
+  if (puts_.empty() || *puts_.rbegin() <= number || !later_waves_.empty()) return std::nullopt;
+  return *covers_.insert(*puts_.rbegin()).first;
+}
+
+std::optional<uint64_t> WriteQueue::old_write(uint64_t connection, uint64_t end,
+                                              Instant until) const {
+  if (runs_.begin()->first >= end) return std::nullopt;
   // One write of each date is enough, since a command's writes have consecutive numbers.
-  for (auto write = writes.begin(); write != writes.end() && write->first.first <= time;
-       write = writes.upper_bound({write->first.first, UINT64_MAX})) {
+  for (auto write = by_earliest_.begin();
+       write != by_earliest_.end() && write->first.first <= until;
+       write = by_earliest_.upper_bound({write->first.first, UINT64_MAX})) {
     const uint64_t number = write->first.second;
-    if (number < call.number && write->second != call.connection) return number;
+    if (number < end && write->second != connection) return number;
   }
   return std::nullopt;
 }

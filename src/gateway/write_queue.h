@@ -3,16 +3,17 @@
 //
 // The cluster keeps no order among the calls that it is given at once, so keeping two writes in
 // order costs a *round*: the time of one write. Order matters only if the first may have been given
-// up when the second was sent. So a call waits for each earlier write that:
+// up when the second was sent. So a call waits for each earlier write that is running, whose client
+// may have left, or that is *old*: it may have come kLateAfter ago. If there are only a few writes,
+// they all run in turn.
 //
-//  1. is running, or whose client may have left;
-//  2. came a *window* before it. The window is kLateAfter, or two rounds if that is longer, since
-//     no client of a busy key can count on a reply sooner; or
-//  3. may be kLateAfter old by now, if the queue is short: it has only a few writes, or they
-//     can all run one at a time within kLateAfter.
+// A hot key would then never catch up after a delay. So if the queue is too long to run one write
+// at a time within kLateAfter, a write starts together with old ones where their order is harmless:
 //
-// The others start together. **Each round therefore serves the arrivals of at least two,** or else
-// the queue is short, so a hot key catches up after any delay.
+//  1. They are of its *run*: consecutive writes with one condition, which each makes false if it
+//     succeeds. Only one of those can take effect.
+//  2. A later plain put, its *cover*, waits for them all and then replaces whatever they have left.
+//     The write's answer is held until then, and is "unknown" if no cover succeeds.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -20,6 +21,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <utility>
 
 #include "base/clock.h"
@@ -36,25 +38,47 @@ class WriteQueue {
     CallDate date;
   };
 
-  void add(const Member& write);
+  struct Verdict {
+    // The number of one write that the call must wait for. Ask again when that has ended.
+    std::optional<uint64_t> write_to_wait_for;
+    // It may start, but its answer must wait for a cover.
+    bool needs_cover = false;
+  };
+
+  // Writes are added in the order of their numbers. `condition` is empty if it joins no run.
+  void add(const Member& write, std::string condition);
   void erase(const Member& write);
-  bool is_empty() const { return by_latest_.empty(); }
+  bool is_empty() const { return runs_.empty(); }
   // It runs, or its client may have left.
   void note_blocking(uint64_t number) { blocking_.insert(number); }
+  // It is a plain put, and waits only for its turn.
+  void offer_cover(uint64_t number) { puts_.insert(number); }
+  void note_start(uint64_t number) {
+    puts_.erase(number);
+    covers_.erase(number);
+  }
+  // It starts only once other calls have been answered, so no answer may wait for it.
+  void note_later_wave(uint64_t number) { later_waves_.insert(number); }
   // The cluster has answered a write.
   void note_answer(Instant started_at, Instant now);
-  // The number of one write that the call must wait for. Ask again when that has ended.
-  std::optional<uint64_t> write_to_wait_for(const Member& call, Instant now) const;
+  Verdict judge(const Member& call, Instant now);
+  // Chooses a cover for that write if need be, and gives its number.
+  std::optional<uint64_t> cover_for(uint64_t number);
 
  private:
+  // One of another connection, which is numbered below `end` and may have come by `until`.
+  std::optional<uint64_t> old_write(uint64_t connection, uint64_t end, Instant until) const;
+
   // From dates and numbers to connections.
-  using DatedWrites = absl::btree_map<std::pair<Instant, uint64_t>, uint64_t>;
-
-  static std::optional<uint64_t> first_until(Instant time, const DatedWrites& writes,
-                                             const Member& call);
-
-  DatedWrites by_earliest_;
-  DatedWrites by_latest_;
+  absl::btree_map<std::pair<Instant, uint64_t>, uint64_t> by_earliest_;
+  // From each write's number to that of the first in its run.
+  absl::btree_map<uint64_t, uint64_t> runs_;
+  uint64_t last_run_ = 0;
+  std::string last_condition_;
+  // The puts that could be covers, and those that have been chosen, which get none themselves.
+  absl::btree_set<uint64_t> puts_;
+  absl::btree_set<uint64_t> covers_;
+  absl::btree_set<uint64_t> later_waves_;
   absl::btree_set<uint64_t> blocking_;
   // The shorter of the last two rounds, so that one which a fault has prolonged does not count. It
   // is zero until there have been two.
