@@ -1,6 +1,6 @@
 """report.py FOLDER...: sums up the runs in those folders, with a line for each promise that promises.md says the rig checks.
 
-Exits 0 if none is broken, 1 if one is, 3 if only in cases that the documents admit, and 2 if a run did not finish.
+Exits 0 if none is broken, 1 if one is, and 2 if a run did not finish. The waits that I3 makes exceptions for are listed.
 """
 
 import collections, glob, json, os, re, sys
@@ -78,24 +78,24 @@ worst, admitted = [], []
 promises += sorted(claims.keys() - {*promises, "RIG"})  # A slip in the list must hide no failure.
 for id in promises:
     broken = [c for c in claims[id] if not c["Held"]]
-    real = [c for c in broken if not c["Admitted"]]
+    real = [c for c in broken if not (c["Admitted"] and id == "I3")]
     worst += real
-    admitted += [f"{id:4} {c['run']}: {c['What'][:200]}" for c in broken if c["Admitted"]]
+    admitted += [f"{id:4} {c['run']}: {c['What'][:200]}" for c in broken if c not in real]
     if real:
         print(f"{id:4} BROKEN  {real[0]['run']}: {real[0]['What'][:200]}")
     else:
         print(
             f"{id:4}",
-            "BROKEN, only within limits that the documents admit"
+            "held, with waits that the promise makes exceptions for"
             if broken
             else "held"
             if claims[id]
             else "not exercised",
         )
 if admitted:
-    print("\nBroken within limits that the documents admit:", *admitted, sep="\n")
+    print("\nWaits that the promise makes exceptions for:", *admitted, sep="\n")
 if idle := [label for label in MECHANISMS if not totals[label]]:
     print("\nThese never ran, so nothing above speaks of them:", ", ".join(idle))
 if unfinished:
     print("\nThese runs did not finish, or could not be judged:", *unfinished)
-sys.exit(1 if worst else 2 if unfinished else 3 if admitted else 0)
+sys.exit(1 if worst else 2 if unfinished else 0)
