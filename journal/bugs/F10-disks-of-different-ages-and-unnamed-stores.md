@@ -31,7 +31,9 @@ That was built for a server that is in no group of keys, and made its story pass
 A rescue could be exempted, but the cost is general. The running servers cannot tell the bug from a power cut after a machine has died and been replaced, so each such cut would stop the cluster until that machine is drained or forgotten, which takes an hour.
 And once it is forgotten it is an unknown server, so the wait would only put the same loss off.
 
-**Tests.** `ColdStart.AMoveThatOnlyADeadServerKnowsOfIsFound` was expected to fail. `UnknownWitness.*` has the late servers, and two expected failures: `KnownIssueAMoveThatOnlyALaterServerKnowsOfIsFound`, and `KnownIssueOneThatWasListedAndStaysDownIsWaitedFor` for the listed server, which can be fixed and is open.
+**It is back now,** since an operator who is told whom the cluster waits for can act, and one who is not cannot. A group that has been through a rescue since its start is exempt. The cost stands: a power cut to all within an hour of a machine's death needs `--trust-disk`, or an empty server at its address.
+
+**Tests.** `ColdStart.AMoveThatOnlyADeadServerKnowsOfIsFound` was expected to fail. `UnknownWitness.*` has the late servers, and one expected failure, `KnownIssueAMoveThatOnlyALaterServerKnowsOfIsFound`. `OneThatWasListedAndStaysDownIsWaitedFor` was another.
 
 **Replaced tests.** These demanded service in the very state that cannot be told from the bug's.
 
