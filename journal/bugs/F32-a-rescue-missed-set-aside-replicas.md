@@ -1,6 +1,6 @@
 # F32: a rescue emptied ranges that set-aside replicas held
 
-**Status: fixed,** except for the last entries of a store that an earlier release has parted from its note, if several notes could be its own.
+**Status: fixed.**
 
 **Found by** a tester of forked histories, on commit dcfa01ee. Six servers start from snapshots, one of them from a newer one.
 `rescue` prints `LOST: all keys` and exits 0, and hundreds of 10,000 keys are absent, though `orphans` has them all afterwards. With each `rename` delayed by 150 ms, it happens every time.
@@ -32,5 +32,5 @@ It is read with the group's only note that has no store, in `orphans` or in the 
 The tests are `DamagedFileTest.AStoreThatAnEarlierReleasePartedFromItsNoteIsReadWithIt` and `Orphans.AStoreThatWasPartedFromItsNoteIsSaved`.
 The first version failed `CrashTest.NorIsItPartedFromItsNoteOnTheWayToOrphans`: a power cut can leave one store under both names, and the one in `orphans` was now listed without its note. A note whose store is that very file counts too.
 
-**Open.** If the group has several such notes, the store is read up to its checkpoint only, since the store layer cannot tell which fits. `backup-orphans` then warns, and a rescue marks the rows as `STALE`, like those of any orphan.
-`DamagedFileTest.KnownIssueAPartedStoreFindsItsNoteAmongSeveral` is expected to fail.
+**Several such notes.** The store layer cannot tell which fits, so it gives them all, and `QuarantinedData::read` takes the one that continues the checkpoint. If two do, they may be of different histories, and neither is used. `backup-orphans` warns, and a rescue marks the rows as `STALE`, like those of any orphan.
+The tests are `DamagedFileTest.APartedStoreComesWithEveryNoteThatMayBeItsOwn` and `QuarantinedData.APartedStoreTakesTheOneNoteThatContinuesItsCheckpoint`.

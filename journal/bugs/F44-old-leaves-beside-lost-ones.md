@@ -26,5 +26,5 @@ The first version let it tie with an unmarked copy of the same checkpoint, which
 
 ## What is left
 
-- If the later copy also has an old leaf that no donor can show, the earlier is still the base, and a second leaf goes back without need. `OldLeaves.KnownIssueAreFoundThoughTheLaterCopyHasOneThatNobodyCanShow` is expected to fail. A fix would have to choose leaf by leaf.
+- If the later copy also has an old leaf that no donor can show, the earlier is still the base, and a second leaf goes back without need. `OldLeaves.KnownIssueAreFoundThoughTheLaterCopyHasOneThatNobodyCanShow` is expected to fail. A fix would have to choose leaf by leaf. The keys are now marked `STALE` whenever a later copy has an old leaf and the base cannot check its own. To mark them for any copy's old leaf failed `Salvage.PrefersACopyWithALostLeafToOneWithAnOldLeaf`, whose rows are right.
 - The first of the eight layouts in the tester's script failed now and then before the last fix: 34 rows went back, marked `STALE`. Afterwards the script passed in three runs of three, but so did the program without that fix in one, so this shows nothing.

@@ -45,6 +45,6 @@ To treat files that do not list every store as damaged was not built. An older r
 
 ## A group that the survivor had left
 
-A tester of this fix gave one survivor its identity files from before the cluster grew, and had every row written again after the growth. The rescue served 4,388 old rows with no `LOST` or `STALE`, against 6,586 before the fix, and none with the current identity. The likely cause, not traced, is that the old directory lists the survivor in groups that it has left, so what its log still has of them is salvaged. No fix has been tried.
+A tester of this fix gave one survivor its identity files from before the cluster grew, and had every row written again after the growth. The rescue served 4,388 old rows with no `LOST` or `STALE`, against 6,586 before the fix, and none with the current identity. The likely cause, not traced, is that the old directory lists the survivor in groups that it has left, so what its log still has of them is salvaged. A story confirmed that.
 
-`LeftGroup.KnownIssueHasItsKeysNamedByARescueThoughTheIdentityIsOld` is expected to fail: a sold seat is free again, and marked only `UNCHECKED`. Its control, `LeftGroup.HasItsKeysNamedByARescue`, keeps the current identity, and the keys are named as `LOST`.
+**Fix.** A log with no store is all that such a server keeps, and it cannot be told from one whose store has vanished. So if no copy of a group has a checkpoint, its keys are marked `STALE`. `LeftGroup.HasItsKeysNamedByARescueThoughTheIdentityIsOld` was expected to fail. Its control, `LeftGroup.HasItsKeysNamedByARescue`, keeps the current identity, and the keys are named as `LOST`.

@@ -20,3 +20,5 @@ A tester of it undid an upgrade with snapshots, and let a disk of the upgraded h
 **What remains.** An older release's log does not say which entries were committed. So a log of forgotten sales looks like the uncommitted tail that any election may replace. No fix was built for that.
 
 **Tests.** Both cases of `test_a_forgotten_history_of_an_older_release_is_set_aside` are expected to fail. They pass if this release writes both histories.
+
+**One more idea, judged by reading.** Once the level is 8, every server has run a newer program, so a disk that only an older one has written could be set aside whole. But a server learns the level only after its replicas have begun to follow. And one that was merely down when the level rose looks the same, so each such upgrade would refill a sound server.

@@ -44,11 +44,11 @@ A tester of that change found them on real servers. The first two were regressio
 
 ## A second rescue within the ten minutes
 
-**A regression of the first of those mends, and still open.** A tester of them found it on real servers, in 2 runs of 2. While the dates ahead are barred, the library dates its own IDs just past the bar, though every clock is right. A second rescue bars only the dates up to its own beginning. So if it goes on from a copy that lacks such a write, a retry with the ID from `make_request_id` runs, where it should be unknown. `UnrecordedLeaves.KnownIssueARetryWithTheLibrarysIdDoesNotRunAfterASecondRescue` shows it putting an old value over a later one, and is expected to fail.
+**A regression of the first of those mends, now fixed.** A tester of them found it on real servers, in 2 runs of 2. While the dates ahead are barred, the library dates its own IDs just past the bar, though every clock is right. A second rescue bars only the dates up to its own beginning. So if it goes on from a copy that lacks such a write, a retry with the ID from `make_request_id` runs, where it should be unknown. `UnrecordedLeaves.ARetryWithTheLibrarysIdDoesNotRunAfterASecondRescue` showed it putting an old value over a later one.
 
-**An attempt that worked, and was not kept.** In `with_forgotten_dates` (`control/rescue.cc`), the home raised a settlement's `forgotten_until_ms` to the latest end that `GroupTime::bars_on` gives for that date, which is the date that the library is handed. With those eight lines the story's retry was unknown, and so was that of the tester's script. But a bar does not say where it came from. So the change also lengthens a rescue's bar after a restore, `reset-time` or a refill with a record, and for all the keys of the group. After clocks that were a day ahead, that could be far more than ten minutes, and no time was left to test those cases. To know the refill's bar by its end, which is ten minutes after the era's second, was dropped on paper: eras are not always the time, and a third rescue would miss it. A sure mend needs a mark on the bar, in the stored format.
+**The fix, which at first was not kept.** In `with_forgotten_dates` (`control/rescue.cc`), the home raised a settlement's `forgotten_until_ms` to the latest end that `GroupTime::bars_on` gives for that date, which is the date that the library is handed. With those eight lines the story's retry was unknown, and so was that of the tester's script. But a bar does not say where it came from. So the change also lengthens a rescue's bar after a restore, `reset-time` or a refill with a record, and for all the keys of the group. After clocks that were a day ahead, that could be far more than ten minutes, and no time was left to test those cases. To know the refill's bar by its end, which is ten minutes after the era's second, was dropped on paper: eras are not always the time, and a third rescue would miss it. It was put back, since the library dates its IDs past those other bars too, so their retries are just as doubtful. And `GroupTime::bar_forgotten` bars no more than ten minutes ahead, and the twenty before the bar's end.
 
-**The bar also spreads through a backup.** The same tester found this second regression, which is open too. The refill's dates count as used, and used dates have no keys. So a backup taken in those ten minutes carries them, and a restore bars them for every key that it restores. A write there under a new ID that the caller has dated is unknown, and does not run. By reading, that ends with the ten minutes. No mend was tried: to leave the dates out of a backup would let a retry run twice on the refilled keys, and to give them keys changes the format. `UnrecordedLeaves.KnownIssueTheBarOfARefillDoesNotSpreadThroughABackup` shows it, and is expected to fail.
+**The bar also spreads through a backup.** The same tester found this second regression, which is open. The refill's dates count as used, and used dates have no keys. So a backup taken in those ten minutes carries them, and a restore bars them for every key that it restores. A write there under a new ID that the caller has dated is unknown, and does not run. By reading, that ends with the ten minutes. No mend was tried: to leave the dates out of a backup would let a retry run twice on the refilled keys, and to give them keys changes the format. `UnrecordedLeaves.KnownIssueTheBarOfARefillDoesNotSpreadThroughABackup` shows it, and is expected to fail.
 
 ## What is left
 

@@ -33,3 +33,5 @@ To keep every key's stamp would have taken a range for each slice ever adopted. 
 
 **Tests.** `Rescue.GivesEachKeyToTheCopyWithItsNewestValue` revives four groups from random copies of their logs, some of which end in adoptions that were never committed. `Settlement.ASliceIsFollowedPastARetiredGroupThoughGroup0WasRevived` was expected to fail; its claims now have stamps, and it checks both histories. `Settlement.KnownIssueASliceWithoutStampsIsFollowedThereToo` keeps the case without stamps, and is still expected to fail.
 `SalvageOfAFullTable.NamesTheKeysOfASliceThatWasRefusedForIt` expected the older value, which was this bug, and now expects the newer.
+
+**Those keys are now named.** If a revived group gives up a copy that only epochs tell from the one that is kept, the rescue marks the keys `STALE` (`doubtfully_settled`). `Settlement.KeysAreNamedIfOnlyEpochsTellTheirCopiesApart` has both histories' claims.

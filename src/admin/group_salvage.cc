@@ -373,6 +373,21 @@ KeyRanges GroupSalvage::current_in(const Copy& donor, const Copy& base) {
                        routing::to_ranges(donor.answer->filled()));
 }
 
+bool GroupSalvage::may_be_old(const Copy& base, const std::vector<const Copy*>& ranked) {
+  if (base.answer->may_hold_old_nodes()) return true;
+  if (base.answer->nodes_add_up()) return false;
+  // The group's disks have dropped writes, and a later checkpoint cannot show every old leaf.
+  const auto is_later_and_has_old_nodes = [&](const Copy* copy) {
+    return copy->answer->may_hold_old_nodes() &&
+           checkpoint_of(*copy->answer) > checkpoint_of(*base.answer);
+  };
+  if (std::ranges::any_of(ranked, is_later_and_has_old_nodes)) return true;
+  // A log with no store is also what a server keeps of a group that it has left.
+  return std::ranges::all_of(ranked, [](const Copy* copy) {
+    return checkpoint_of(*copy->answer).value_or(LogEnd{}).index == 0;
+  });
+}
+
 void GroupSalvage::note_rows_from(const Copy& copy, const KeyRanges& keys) {
   if (!copy.answer->nodes_add_up()) unchecked_ = union_of(unchecked_, keys);
   const KeyRanges doubtful = routing::to_ranges(copy.answer->doubtful());
@@ -403,7 +418,7 @@ void GroupSalvage::complete(const std::vector<const Copy*>& ranked) {
     }
     // Nothing says where an earlier run took the rows that it filled in.
     not_current_ = union_of(not_current_, routing::to_ranges(base.answer->filled()));
-    if (base.answer->may_hold_old_nodes()) {
+    if (may_be_old(base, ranked)) {
       not_current_ = union_of(lost_, routing::to_ranges(base.answer->sound()));
     }
   }

@@ -107,6 +107,8 @@ class GroupSalvage {
   void begin_again();
   // The keys that `donor` is sure to have as they were at the end of the base's log.
   static KeyRanges current_in(const Copy& donor, const Copy& base);
+  // Whether there is a reason to doubt all of the base's rows.
+  static bool may_be_old(const Copy& base, const std::vector<const Copy*>& ranked);
   void note_rows_from(const Copy& copy, const KeyRanges& keys);
   void forget_losses();
   void complete(const std::vector<const Copy*>& ranked);

@@ -87,6 +87,11 @@ std::vector<std::string> RescuePlan::losses() const {
     lines.push_back(fmt::format(
         "DOUBTFUL: the keys {} may lack their part of a write of several keys.", in_words(range)));
   }
+  for (const KeyRange& range : doubtfully_settled) {
+    lines.push_back(fmt::format(
+        "STALE: two groups had the keys {}, and the copy that is kept may be the older one.",
+        in_words(range)));
+  }
   for (const auto& [group, range] : overruled) {
     lines.push_back(
         fmt::format("LOST: what only group {} had of the keys {}; another group keeps them.",

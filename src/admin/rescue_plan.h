@@ -72,6 +72,8 @@ struct RescuePlan {
   KeyRanges from_orphans;
   // Those of them on which a write of unknown outcome was under way.
   KeyRanges pinned_in_orphans;
+  // The keys of which two groups had copies that could not be put in order.
+  KeyRanges doubtfully_settled;
   // The keys that a group may have served until now, and that another keeps.
   std::vector<std::pair<GroupId, KeyRange>> overruled;
 

@@ -22,6 +22,7 @@ struct Claimant {
   bool is_sound = false;
   // The group has sealed the keys, and the move's target is known to have adopted them.
   bool has_successor = false;
+  std::optional<GroupId> sealed_for;
 };
 
 // The groups that claim each stretch of keys, by the stretch's low end. No claim begins or ends
@@ -56,7 +57,10 @@ Stretches divide(const Testimony& frozen, const routing::Routes& recorded) {
       Claimant claimant{.group = group,
                         .recency = {.epoch = claim.epoch()},
                         .is_sound = !answer.state().revived() && !answer.state().went_back()};
-      if (claim.has_move()) claimant.seal_stamp = claim.seal_stamp();
+      if (claim.has_move()) {
+        claimant.seal_stamp = claim.seal_stamp();
+        claimant.sealed_for = GroupId{claim.move().group()};
+      }
       for (auto each = stretches.find(claim.low());
            each != stretches.end() && (claim.high().empty() || each->first < claim.high());
            ++each) {
@@ -92,7 +96,30 @@ GroupId choose_owner(const std::vector<Claimant>& claimants) {
   return stays ? last_sound.group : latest.group;
 }
 
+bool may_be_newer(const Claimant& loser, const Claimant& owner) {
+  if (loser.group == owner.group || loser.is_sound || loser.has_successor) return false;
+  if (loser.recency.stamp != 0 || owner.recency.stamp != 0) return false;
+  if (era_of(loser.recency.epoch) != era_of(owner.recency.epoch)) return false;
+  if (!owner.is_sound) return true;
+  // A move's own target can say whether it has adopted the keys.
+  return owner.sealed_for && owner.sealed_for != loser.group && loser.recency > owner.recency;
+}
+
 }  // namespace
+
+KeyRanges doubtfully_settled(const Testimony& frozen, const routing::Routes& recorded) {
+  KeyRanges doubtful;
+  const Stretches stretches = divide(frozen, recorded);
+  for (auto each = stretches.begin(); each != stretches.end();) {
+    const auto& [low, claimants] = *each++;
+    const auto owner = std::ranges::find(claimants, choose_owner(claimants), &Claimant::group);
+    const auto is_rival = [&](const Claimant& other) { return may_be_newer(other, *owner); };
+    if (std::ranges::any_of(claimants, is_rival)) {
+      append(doubtful, {low, each == stretches.end() ? "" : each->first});
+    }
+  }
+  return doubtful;
+}
 
 bool needs_recorded_routes(const Testimony& frozen) {
   const auto lacks_target = [&](const pb::RescueAnswer::Claim& claim) {

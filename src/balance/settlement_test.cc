@@ -39,6 +39,7 @@ class Settlement : public testing::Test {
   GroupId owner() const {
     return GroupId{settle(frozen, recorded).at(kTopGroup).routes(0).group()};
   }
+  KeyRanges doubtful() const { return doubtfully_settled(frozen, recorded); }
   void retire(GroupId group) { frozen.erase(group); }
 
   routing::Routes recorded;
@@ -117,6 +118,26 @@ TEST_F(Settlement, KnownIssueASliceWithoutStampsIsFollowedThereToo) {
   claim(kThird, 12);
   recorded.learn(KeyRange{}, {kSource, 10});
   EXPECT_KNOWN_ISSUE("F9", owner() == kThird);
+}
+
+TEST_F(Settlement, KeysAreNamedIfOnlyEpochsTellTheirCopiesApart) {
+  retire(kTarget);
+  for (const GroupId group : {kTopGroup, kThird}) revive(group);
+  claim(kThird, 12);
+  EXPECT_EQ(doubtful(), KeyRanges{KeyRange{}});
+  revive(kSource);
+  EXPECT_EQ(doubtful(), KeyRanges{KeyRange{}});
+  stamp(kSource, 20);
+  stamp(kThird, 22);
+  EXPECT_EQ(doubtful(), KeyRanges{});
+}
+
+TEST_F(Settlement, ButNotIfASoundGroupServesThem) {
+  adopt(kTarget, kSource);
+  claim(kTarget, 11);
+  revive(kThird);
+  claim(kThird, 99);
+  EXPECT_EQ(doubtful(), KeyRanges{});
 }
 
 TEST_F(Settlement, AmongRevivedGroupsTheHighestEpochWins) {

@@ -19,12 +19,23 @@ std::string command_for(const pb::Rescue& step) {
   return serialize(command);
 }
 
+// While the present is barred, the library dates its request IDs just past the bar. So a write that
+// is lost may have had that date.
+uint64_t end_of_bars(const group::GroupTime& time, uint64_t date_ms) {
+  for (auto bars = time.bars_on(date_ms); !bars.empty(); bars = time.bars_on(date_ms)) {
+    date_ms = bars.front().second;
+  }
+  return date_ms;
+}
+
 // Keys that a rescue has set back lack the retry records of any date up to the present. An orphan
 // knows only of the dates that it saw, and the command of release 0.7.0 names none.
 pb::Rescue with_forgotten_dates(pb::Rescue step, const group::Group& group, uint64_t now_ms) {
   if (group.id() == kTopGroup || group.level() < kOrphanRefills) return step;
-  if (step.has_settle() && step.settle().forgotten_until_ms() == 0) {
-    step.mutable_settle()->set_forgotten_until_ms(now_ms);
+  if (step.has_settle()) {
+    const uint64_t told_ms = step.settle().forgotten_until_ms();
+    step.mutable_settle()->set_forgotten_until_ms(
+        end_of_bars(group.time(), told_ms != 0 ? told_ms : now_ms));
   }
   if (pb::DateSet seen; step.has_refill() && seen.ParseFromString(step.refill().used_dates())) {
     group::DateSet dates(seen, SIZE_MAX);

@@ -7,6 +7,19 @@
 #include "base/probes.h"
 
 namespace roamtree::replica {
+namespace {
+
+// Two notes that both continue the checkpoint may be of different histories, so neither is used.
+void choose_note(const Checkpoint& checkpoint, store::DamagedStore& store) {
+  std::vector<std::string> notes = std::exchange(store.possible_notes, {});
+  std::erase_if(notes, [&](const std::string& note) {
+    ReplayedLog log = ReplayedLog::decode(note);
+    return !checkpoint.check_fits(log).ok() || log.take_after(checkpoint.raft).entries.empty();
+  });
+  if (notes.size() == 1) store.note = std::move(notes.front());
+}
+
+}  // namespace
 
 using Fate = store::Quarantine::Fate;
 
@@ -20,6 +33,7 @@ QuarantinedData QuarantinedData::read(std::unique_ptr<store::DamagedStore> store
   QuarantinedData data{.store = std::move(store)};
   store::Result<Checkpoint> parsed =
       Checkpoint::parse(data.store->checkpoint.value_or(store::Checkpoint{}));
+  if (parsed.ok()) choose_note(parsed.value, *data.store);
   ReplayedLog log = ReplayedLog::decode(data.store->note);
   data.is_foreign = parsed.ok() && (!parsed.value.check_owner(cluster, group).ok() ||
                                     !parsed.value.check_fits(log).ok());

@@ -1,7 +1,6 @@
 #include "store/orphan_files.h"
 
 #include <cerrno>
-#include <set>
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
@@ -46,10 +45,10 @@ std::optional<QuarantineId> orphan_shown_by(const Path& file) {
   return counts ? std::optional(QuarantineId{GroupId{group}, number}) : std::nullopt;
 }
 
-Result<Path> find_note(const Path& note) {
+Result<std::set<Path>> find_notes(const Path& note) {
   const std::optional<QuarantineId> id = orphan_shown_by(store_of(note));
   // Whoever reads the files reports why these cannot be looked at.
-  if (!id || is_there(note).value || !is_there(store_of(note)).value) return note;
+  if (!id || is_there(note).value || !is_there(store_of(note)).value) return std::set{note};
   std::error_code error;
   const Path folder = std::filesystem::absolute(note, error).lexically_normal().parent_path();
   if (error) return cannot("find", note, error.value());
@@ -58,7 +57,7 @@ Result<Path> find_note(const Path& note) {
     if (Status status = add_lone_notes(each, store_of(note), id->group, notes); !status.ok())
       return status;
   }
-  return notes.size() == 1 ? *notes.begin() : note;
+  return notes;
 }
 
 }  // namespace roamtree::store

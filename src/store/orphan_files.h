@@ -4,6 +4,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "store/file.h"
 #include "store/quarantine.h"
@@ -13,9 +14,9 @@ namespace roamtree::store {
 // The orphan that a file of `orphans` shows to be there, if any. Both of its files may show it.
 std::optional<QuarantineId> orphan_shown_by(const Path& file);
 
-// The file to read for the note that belongs at `note`. If only the store is there, that is the
-// group's one note without a store, in the same folder or in the quarantine beside it. Should that
-// be another copy's, its entries are still used only if they continue the store's checkpoint.
-Result<Path> find_note(const Path& note);
+// The files to read for the note that belongs at `note`. If only the store is there, those are the
+// group's notes without a store, in the same folder or in the quarantine beside it. Should one be
+// another copy's, its entries are still used only if they continue the store's checkpoint.
+Result<std::set<Path>> find_notes(const Path& note);
 
 }  // namespace roamtree::store

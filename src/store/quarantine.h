@@ -52,6 +52,8 @@ class DamagedStore {
   // Each of these two is empty if it is damaged too.
   std::string note;
   std::optional<Checkpoint> checkpoint;
+  // Given instead of `note` if any of several could be this store's (orphan_files.h).
+  std::vector<std::string> possible_notes;
   // The nodes add up to the checkpoint's digest, which is the only proof that each is the latest.
   bool nodes_add_up = false;
   // The nodes do not add up to the checkpoint, and the reason may not only be that some are lost.

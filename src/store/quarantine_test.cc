@@ -7,7 +7,6 @@
 #include <atomic>
 #include <thread>
 
-#include "base/known_issue.h"
 #include "store/bytes.h"
 #include "store/file.h"
 #include "store/lmdb_access.h"
@@ -206,7 +205,7 @@ TEST_F(DamagedFileTest, AStoreThatAnEarlierReleasePartedFromItsNoteIsReadWithIt)
   EXPECT_EQ(quarantine().open_orphan(kId)->note, "note");
 }
 
-TEST_F(DamagedFileTest, KnownIssueAPartedStoreFindsItsNoteAmongSeveral) {
+TEST_F(DamagedFileTest, APartedStoreComesWithEveryNoteThatMayBeItsOwn) {
   create_directory(rig.path / "orphans");
   set_aside();
   rename(quarantined, rig.path / "orphans/1-0.lmdb");
@@ -214,7 +213,8 @@ TEST_F(DamagedFileTest, KnownIssueAPartedStoreFindsItsNoteAmongSeveral) {
   ASSERT_TRUE(rig.await<Status>(add_note).ok());
   const std::unique_ptr<DamagedStore> orphan = quarantine().open_orphan(kId);
   EXPECT_EQ(orphan->checkpoint, last);
-  EXPECT_KNOWN_ISSUE("F32", orphan->note == "note");
+  EXPECT_EQ(orphan->note, "");
+  EXPECT_THAT(orphan->possible_notes, ElementsAre("note", "other"));
 }
 
 TEST_F(DamagedFileTest, ACopyThatIsBeingWrittenToOrphansIsNotListed) {

@@ -48,10 +48,15 @@ bool is_every_row_rescued(const std::vector<FlawedLeaf>& leaves, const std::stri
     }
   }
   site.start_all();
-  EXPECT_EQ(site.rescue().outcome, Outcome::kDone);
+  const admin::AdminResult rescued = site.rescue();
+  EXPECT_EQ(rescued.outcome, Outcome::kDone);
   site.forget({end, ""});
-  return std::ranges::all_of(
+  const bool are_right = std::ranges::all_of(
       site.rows, [&](const auto& row) { return site.alice.get(row.first).value == row.second; });
+  if (!are_right) {
+    EXPECT_THAT(rescued.message, testing::HasSubstr("STALE: the keys from \"\" to"));
+  }
+  return are_right;
 }
 
 TEST(OldLeaves, AreFoundInEveryCopyBeforeAnyLendsRows) {

@@ -167,7 +167,7 @@ TEST(UnrecordedLeaves, ARetryDatedAheadDoesNotRunAgainAfterAFill) {
 }
 
 // The library dates its ID past the refill's bar, and so past that of the second rescue.
-TEST(UnrecordedLeaves, KnownIssueARetryWithTheLibrarysIdDoesNotRunAfterASecondRescue) {
+TEST(UnrecordedLeaves, ARetryWithTheLibrarysIdDoesNotRunAfterASecondRescue) {
   DamagedSite site;
   lose_every_record(site);
   ASSERT_EQ(site.rescue().outcome, Outcome::kDone);
@@ -194,8 +194,8 @@ TEST(UnrecordedLeaves, KnownIssueARetryWithTheLibrarysIdDoesNotRunAfterASecondRe
   ASSERT_EQ(site.rescue().outcome, Outcome::kDone);
   site.put("k100", "later");
   const Result retry = site.alice.put("k100", "once", {.request_id = first->request_id});
-  EXPECT_KNOWN_ISSUE("F55",
-                     retry.outcome == Outcome::kUnknown && site.alice.get("k100").value == "later");
+  EXPECT_EQ(retry.outcome, Outcome::kUnknown);
+  EXPECT_EQ(site.alice.get("k100").value, "later");
 }
 
 // Only the dates of a backup and of its restore are carried over here, and no rows.
