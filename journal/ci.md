@@ -172,13 +172,18 @@ Any change to the packets deals every seed anew, so each release meets the rares
 - **An `atomic` found a hold after its expiry time.** A group was replacing a dead member, had demoted it and the newcomer, and then one of its two voters rebooted. Two of four clocks are not most, so the outage of 437 ms counted as nothing. A later hold lasted just its time, but was named by a time that was so far behind. [The manual](../docs/time.md) allows both, and the simulator's check did not.
   It now excuses the lag that such a group logs, after a reboot, and up to a second. To let two of four clocks vouch was not taken: it would trade a late hold for the risk of an early one.
 
+### A fuzzer
+
+`node_fuzz` made a leaf with a right checksum, whose row was marked as expiring, with a time of zero. Packing its rows copied that byte too. No writer is known to make such a row. The packer now goes by where the value lies.
+The fuzzers have a fixed seed, but any change to their code takes them elsewhere, so each was also run with five other seeds.
+
 ### Runs
 
 All were on a machine with a load of 80 to 150.
 
 | Run | Result |
 |---|---|
-| The whole, before these fixes | Three tests of real processes failed, five under sanitizers, and two seeds |
+| The whole, before these fixes | Three tests of real processes failed, five under sanitizers, two seeds and a fuzzer |
 | `processes` and `plain_timed`, twice | Passed, in 504 and 515 s |
 | Real processes with the thread sanitizer, and with the address sanitizer | Passed, in 166 and 159 s |
 | `plain_units`, `tidy`, `other_seeds`, `scripts/demo` | Passed |

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "tree/node_builder.h"
+#include "tree/rows.h"
 #include "tree/testing.h"
 
 namespace roamtree::tree {
@@ -28,6 +29,16 @@ std::string_view why_refused(std::string_view bytes) {
   std::string_view why = "accepted";
   Node::parse(bytes, &why);
   return why;
+}
+
+TEST(Node, WithAnExpiryTimeOfZeroGivesSoundRows) {
+  const Row rows[] = {{"a", "1"}, {"b", "2", 'x'}, {"c", "3"}};
+  std::string bytes(Node::lone_leaf({}, rows)->bytes());
+  bytes[bytes.find("bx2") + 1] = 0;
+  const NodeRef leaf = Node::parse(with_checksum_renewed(bytes));
+  std::string packed;
+  RowWriter(packed).add_leaf(*leaf, "", "", Direction::kForwards);
+  EXPECT_EQ(count_sorted_rows(packed), 3);
 }
 
 // Disks hold these bytes. To change them, change the format's number and its document.

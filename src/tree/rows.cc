@@ -64,8 +64,9 @@ char* put_following_rows(char* to, Node::Entries entries, size_t start, size_t l
     entry.suffix.remove_prefix(shared);
     to = put_sizes(to, entries.prefix_size + shared, entry, origins);
     // Unless an expiry lies between them, the key and the value are one run of bytes.
-    to = entry.expiry == kNoExpiry ? put_node_bytes(to, {entry.suffix.begin(), entry.value.end()})
-                                   : put_node_bytes(put_node_bytes(to, entry.suffix), entry.value);
+    to = entry.suffix.end() == entry.value.begin()
+             ? put_node_bytes(to, {entry.suffix.begin(), entry.value.end()})
+             : put_node_bytes(put_node_bytes(to, entry.suffix), entry.value);
   }
   return to;
 }
