@@ -59,10 +59,10 @@ def test_clients_that_hold_all_the_links_keep_no_operator_or_server_out(new_flee
 
 BEHIND_A_TUNNEL = """
 ip link set lo mtu 1500 gso_max_segs 1 up
-echo 1 >/proc/sys/net/ipv4/tcp_mtu_probing
 "$0" up --dir "$1" >/dev/null
 export ROAMTREE_CLUSTER=127.0.0.1:7400
 "$0" put large "$2"
+echo 1 >/proc/sys/net/ipv4/tcp_mtu_probing
 nft 'add table ip t; add chain ip t c { type filter hook input priority 0; }
      add rule ip t c meta length gt 1400 drop'
 "$0" get large --timeout 40

@@ -31,4 +31,5 @@ The second was found by running each command on such disks.
 
 - More busy clients than a server has links for keep replacing each other in the reserve, and could push out a `status` that is far away. One host's own bound on links has no reserve.
 - With one thread left in a pool, a store on a hung disk holds up the others.
+- `tcp_mtu_probing` was at first read only at a start, so turning it on did nothing for running servers. It is now read for each new link.
 - With `tcp_mtu_probing` off, as it is by default, such a tunnel still passes no large value.

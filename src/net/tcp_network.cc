@@ -36,7 +36,6 @@ bool is_established(const Link& link) {
 TcpNetwork::TcpNetwork(const LinkSettings& settings, const Clock& clock, Poller& poller,
                        Turns& turns)
     : settings_(settings),
-      retransmission_limit_(std::max(settings.silence_timeout, time_to_find_smaller_mtu())),
       clock_(clock),
       poller_(poller),
       turns_(turns),
@@ -285,8 +284,12 @@ void TcpNetwork::note_worker_steps() {
   }
 }
 
+Duration TcpNetwork::retransmission_limit() const {
+  return std::max(settings_.silence_timeout, time_to_find_smaller_mtu());
+}
+
 void TcpNetwork::connect(LinkId link, const std::optional<Endpoint>& endpoint) {
-  const Duration silence = listener_ ? retransmission_limit_ : settings_.late_timeout;
+  const Duration silence = listener_ ? retransmission_limit() : settings_.late_timeout;
   Descriptor socket = endpoint ? begin_connect(*endpoint, silence) : Descriptor();
   if (socket && settings_.resets_at_close) reset_at_close(socket);
   if (endpoint && !socket && (errno == EMFILE || errno == ENFILE)) {
@@ -321,10 +324,11 @@ void TcpNetwork::connect_resolved() {
 }
 
 void TcpNetwork::accept_waiting() {
+  const Duration silence = retransmission_limit();
   for (int accepted = 0; accepted < kAcceptsPerTurn; accepted++) {
     Endpoint from;
     const bool full = slots_.size() >= settings_.max_links;
-    Descriptor socket = full ? Descriptor() : accept_from(listener_, from, retransmission_limit_);
+    Descriptor socket = full ? Descriptor() : accept_from(listener_, from, silence);
     if (socket) {
       admit(std::move(socket), from.address());
     } else if (full || errno == EMFILE || errno == ENFILE || errno == ENOMEM || errno == ENOBUFS) {
@@ -436,7 +440,7 @@ size_t TcpNetwork::read(LinkId link, Process& process, Instant until) {
     backoff_.note_success(slot->link.peer());
     resolver_.note_connected(slot->link.peer());
     if (clock_.now() - slot->connecting_since < settings_.connect_timeout / 2) may_be_far_ = false;
-    if (!listener_) limit_silence(slot->link.socket(), retransmission_limit_);
+    if (!listener_) limit_silence(slot->link.socket(), retransmission_limit());
     if (!slot->is_late) close(late_link_to(slot->link.peer()));
   } else if (!slot->share && !slot->is_late && !was_established && is_established(slot->link)) {
     // A server has answered. The time so far may have gone on this process's other handshakes.

@@ -194,9 +194,10 @@ class TcpNetwork final : public Network {
   void expire_handshakes();
   void report_closed(Process& process);
   void note_refusal(const Link& dialled);
+  // For a new link. The operator may have changed the kernel's setting since the last.
+  Duration retransmission_limit() const;
 
   const LinkSettings settings_;
-  const Duration retransmission_limit_;
   const Clock& clock_;
   Poller& poller_;
   Turns& turns_;
