@@ -21,7 +21,7 @@ void Engine::timer_fired(PendingCall& pending) {
   if (clock_.now() >= pending.deadline) return stop_waiting(pending);
   if (!pending.backing_off) {
     if (extend_if_in_transit(pending)) return;
-    RT_REACHED("client: an attempt went unanswered");
+    if (pending.kind == walk::Heading::kWrite) RT_REACHED("client: timeout of write"); else RT_REACHED("client: timeout of read");
     pending.timeouts++;
     // An earlier refusal for overload does not explain this silence.
     pending.overloaded = false;

@@ -5,6 +5,7 @@
 
 #include "check/history_file.h"
 
+void rt_dump_probes(const char*);  // TEMP
 namespace roamtree::bench {
 namespace {
 
@@ -39,8 +40,10 @@ Tally Driver::run(const Stage& stage) {
   caller_.begin(stage);
   offer_until(stage.start);
   const Costs before = costs();
+  rt_dump_probes("W");  // TEMP
   offer_until(stage.end());
   const Costs after = costs();
+  rt_dump_probes("C");  // TEMP
 
   // A client that stopped answering the servers could hold up the last operations of the others, if
   // it has a lease. So it goes on until those are either done or too late anyway.
