@@ -297,7 +297,6 @@ Section* FlatCalls::open_section(GroupId group, walk::Move move, Instant now) {
     section.checked->flat_reads = &section;
     return &section;
   }
-  if (rt_knob[1] > 0 && now - std::max(engine_.windows_.window_of({group, false}).marked_at, engine_.windows_.window_of({group, true}).marked_at) < 500ms) section.attempt_timeout *= int(rt_knob[1]);
   section.to.server = section.calls.server = way->server;
   section.to.link = engine_.transport_.connect(way->server);
   section.to.home = way->home;

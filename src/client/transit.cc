@@ -4,6 +4,7 @@
 
 #include "walk/distance.h"
 
+extern float rt_knob[16];
 namespace roamtree::client {
 
 bool Transit::note_reply(PeerId server, Instant asked_at, bool is_result_of_read, Instant now) {
@@ -32,7 +33,7 @@ Duration Transit::time_since_progress(const Windows::Window& window, Instant ask
                                       Instant now) const {
   const bool is_late = window.answered_at - window.asked_at >= attempt_timeout_ / 2;
   const bool is_overtaken = window.asked_at > asked_at + attempt_timeout_ / 2;
-  return is_late && !is_overtaken ? now - window.answered_at : Duration::max();
+  return rt_knob[1] == 0 && is_late && !is_overtaken ? now - window.answered_at : Duration::max();
 }
 
 bool Transit::is_mid_packet(PeerId server) const {
