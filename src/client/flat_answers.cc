@@ -10,6 +10,7 @@
 #include "client/row_unpacker.h"
 #include "walk/flat_calls.h"
 
+extern bool rt_refusal;
 namespace roamtree::client {
 namespace {
 
@@ -279,6 +280,7 @@ void FlatCalls::settle(Run& run) {
     PendingCall::Destination to = section->to;
     to.is_write = reads == 0;
     const pb::Reply::Status status = are_refusals ? pb::Reply::OVERLOADED : pb::Reply::DONE;
+    rt_refusal = are_refusals;
     const bool is_marked = engine_.note_answer(to, to.at, status) || is_congested;
     for (const auto& [is_write, count] : {std::pair(false, reads), std::pair(true, writes)}) {
       if (count == 0) continue;
