@@ -32,6 +32,9 @@ constexpr float kPauseSeconds = 1;
 constexpr float kUndoSeconds = 10;
 // A smaller share of a server's work is lost in the noise of its sample.
 constexpr float kLeastShare = 1.0F / 64;
+// A server that is short of time gives keys away only once it has this share of the usual server's
+// spare time, or less. Near capacity, evening out smaller differences would never end.
+constexpr float kTellingShareOfSpare = 0.5F;
 // A plan that leaves every target some room is preferred if it saves this share of what the best
 // does.
 constexpr float kNearlyAsGood = 0.95F;
@@ -330,12 +333,17 @@ const Server& Situation::server(PeerId id) const {
 
 std::vector<Move> spread(const Situation& situation, const PlanSettings& settings) {
   if (settings.comfortable_load >= 1) return {};
+  const float load = situation.self().load;
+  if (load > settings.comfortable_load && load < 1 &&
+      1 - load > kTellingShareOfSpare * (1 - situation.typical.load)) {
+    return {};
+  }
   const Cutter cutter(situation);
   std::vector<Move> best;
   float best_saving = kNegligibleWork;
   float best_level = 0;
   const auto consider = [&](float level, float kept) {
-    if (kept >= situation.self().load) return;
+    if (kept >= load) return;
     std::vector<Move> moves = fill(situation, settings, cutter, level, kept);
     const float saving = saving_of(moves, situation, settings);
     if (saving <= best_saving) return;
