@@ -6,10 +6,12 @@
 // *spread*, and all cores share the work. Either way a relay leads only if nobody else can.
 //
 // A gathered leader sets the tail of all its groups' calls. So it keeps off a machine that has
-// another busy server, and off one whose host takes much of its time.
+// another busy server, and still more off one whose host takes much of its time. A spread leader
+// only keeps off a machine that is starved.
 //
 // This is only a wish. A slow server still hands its groups over, and is not given them back until
-// it has recovered (control/slow_server_detector.h). See journal/gathered-leaders.md.
+// it has recovered (control/slow_server_detector.h). See journal/gathered-leaders.md and
+// journal/starved-leaders.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -22,6 +24,9 @@ namespace roamtree::balance {
 
 // The share of each server's time that its machine's host has lately taken, if any.
 using StolenShares = absl::flat_hash_map<PeerId, float>;
+
+// A machine that loses this share is *starved*: its leaders fall behind under the lightest load.
+inline constexpr float kStarvedShare = 0.3F;
 
 // Reorders the members of the groups that `may_change`, but never of group 0. A second call changes
 // nothing.

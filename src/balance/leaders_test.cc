@@ -63,6 +63,33 @@ TEST(Leaders, LeaveAMachineThatLosesMuchOfItsTimeAndDoNotHurryBack) {
   EXPECT_EQ(Shares(directory).leads.at(members[2]), 12);
 }
 
+TEST(Leaders, LeaveAStarvedMachineEvenForOneThatHasARelay) {
+  pb::Directory directory = found_cluster(1, make_servers(6, 2, 3), 4);
+  const Members members = members_of(directory.groups(1));
+  directory.mutable_topology()->set_gather_leaders(true);
+  for (const PeerId server : members_of(directory.groups(directory.groups_size() - 1))) {
+    ASSERT_EQ(std::ranges::count(members, server), 0);
+    directory.mutable_topology()->add_relays(raw(server));
+  }
+  choose_leaders(directory, any_group);
+  const PeerId leader = members_of(directory.groups(1)).front();
+  choose_leaders(directory, any_group, {{leader, 0.4F}});
+  EXPECT_EQ(Shares(directory).leads.at(leader), 0);
+}
+
+TEST(Leaders, ThatAreSpreadLeaveOnlyAStarvedMachine) {
+  pb::Directory directory = found_cluster(1, make_servers(3), 4);
+  const Members members = members_of(directory.groups(1));
+  choose_leaders(directory, any_group, {{members[0], 0.25F}});
+  EXPECT_EQ(range_of(Shares(directory).leads), std::pair(4, 4));
+  choose_leaders(directory, any_group, {{members[0], 0.4F}});
+  EXPECT_EQ(Shares(directory).leads.at(members[0]), 0);
+  EXPECT_EQ(Shares(directory).leads.at(members[1]), 6);
+  choose_leaders(directory, any_group,
+                 {{members[0], 0.4F}, {members[1], 0.4F}, {members[2], 0.5F}});
+  EXPECT_EQ(range_of(Shares(directory).leads), std::pair(4, 4));
+}
+
 TEST(Leaders, ThatFledToASharedMachineLeaveItAgain) {
   pb::Directory directory = found_cluster(1, make_servers(120, 2, 3), 4);
   directory.mutable_topology()->set_gather_leaders(true);

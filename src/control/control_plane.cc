@@ -164,8 +164,9 @@ void ControlPlane::tick(Instant due) {
   slow_server_detector_.tick(due, last_turn_, transport_.meter().signal().busy);
   planner_.tick();
   // The detector takes a while to see that a disk has recovered.
-  reporter_.tick(slow_server_detector_.is_stuck() &&
-                 host_.wait_for_disk(clock_.now()) > settings_.tick);
+  reporter_.tick(
+      slow_server_detector_.is_stuck() && host_.wait_for_disk(clock_.now()) > settings_.tick,
+      slow_server_detector_.stolen());
   const bool directory_is_current = reporter_.directory_is_current() && !identity_.is_saving();
   replica_reconciler_.tick(directory_is_current);
   successors_.tick();

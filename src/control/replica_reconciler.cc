@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "balance/layout.h"
+#include "balance/leaders.h"
 #include "base/probes.h"
 #include "home/group_state_machine.h"
 
@@ -132,7 +133,10 @@ void ReplicaReconciler::create_replicas() {
     const GroupId id{group.id()};
     Assignment& assignment = assignments_[id] = std::move(before[id]);
     std::vector<PeerId> members = balance::members_of(group);
-    if (assignment.members != members) assignment.caught_up_since = kNever;
+    if (assignment.members != members) {
+      assignment.caught_up_since = kNever;
+      assignment.recent_handovers = 0;
+    }
     assignment.members = members;
     // An empty replica refers others to these members, and a member that is leaving may hold the
     // only good log.
@@ -198,11 +202,14 @@ void ReplicaReconciler::return_leadership(replica::Replica& replica, Assignment&
   // A hand-over in the middle of a surge would send every request that waits here round again, or
   // else leave the group without a leader for several of the other server's long turns. But a relay
   // may be saturated just because it still leads, and it then delays all the calls of its clients.
+  // A starved server is saturated by any load, so it waits only for a member that has let it down.
+  const bool is_starved = slow_server_detector_.stolen() >= balance::kStarvedShare;
   const bool is_surge =
-      (slow_server_detector_.is_saturated(self_) && !directory_.is_relay(self_)) ||
+      (slow_server_detector_.is_saturated(self_) && !directory_.is_relay(self_) && !is_starved) ||
       slow_server_detector_.is_saturated(wanted);
   const int doublings = is_surge ? kMostDoublings : assignment.recent_handovers;
-  if (now - assignment.caught_up_since < settings_.hand_over_delay * (1 << doublings)) return;
+  const int delays = (1 << doublings) - (is_starved ? 1 : 0);
+  if (now - assignment.caught_up_since < settings_.hand_over_delay * delays) return;
   // The next leader would count the silence afresh.
   if (now - assignment.caught_up_since < kTimeForTwoDemotions && has_one_of_many_to_demote(replica))
     return;

@@ -94,12 +94,13 @@ Reporter::Reporter(const ControlSettings& settings, const Clock& clock, net::Tra
       local_planner_(local_planner),
       callers_(callers) {}
 
-void Reporter::tick(bool is_stuck) {
+void Reporter::tick(bool is_stuck, float stolen) {
   const Instant now = clock_.now();
   if (now >= planner_advice_ends_) planner_advice_.Clear();
   if (now < report_at_) return;
   report_at_ = now + period();
   pb::Report report = compose(is_stuck);
+  report.set_stolen(stolen);
   if (local_planner_.is_planner()) return receive(local_planner_.hear(report).planner_advice());
   send(std::move(report));
 }
@@ -162,7 +163,6 @@ pb::Report Reporter::compose(bool is_stuck) const {
     report.mutable_stalls()->set_age_ms(age / 1ms);
   }
   transport_.meter().signal().state_with_rates(*report.mutable_signal());
-  report.set_stolen(settings_.stolen_share());
   *report.mutable_callers() = callers_.count(clock_.now());
   if (load_meter_ != nullptr) *report.mutable_load() = load_meter_->describe();
   for (replica::Replica* replica : host_.replicas()) {

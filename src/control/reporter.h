@@ -30,8 +30,8 @@ class Reporter {
            replica::Host& host, routing::Directory& directory, const Identity& identity,
            PlannerRunner& local_planner, Callers& callers);
 
-  // `is_stuck` is as in SlowServerDetector.
-  void tick(bool is_stuck);
+  // Both are as in SlowServerDetector.
+  void tick(bool is_stuck, float stolen);
   // Keeps the advice, or forwards it if it is for another server.
   void receive(const pb::PlannerAdvice& planner_advice);
   // Sends another server's report to the planner, if this server knows who that is.

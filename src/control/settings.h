@@ -44,7 +44,7 @@ struct ControlSettings {
   Duration slow_delay = 20ms;
   // Returns the processor time that the whole process has used.
   std::function<double()> cpu_seconds = [] { return 0.0; };
-  // Is called for each report (stolen_time.h).
+  // Is called every few ticks (stolen_time.h).
   std::function<float()> stolen_share = [] { return 0.0F; };
   // As in net/name_hosts.h. Null on a network that has no names.
   std::function<std::future<std::vector<std::string>>(const std::string&)> look_up_hosts;

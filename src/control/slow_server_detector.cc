@@ -58,7 +58,9 @@ void SlowServerDetector::tick(Instant due, Instant last_turn, float busy) {
   slow_ticks_ = delay_ >= settings_.slow_delay ? slow_ticks_ + 1 : 0;
   const bool has_news =
       delay_ >= settings_.slow_delay / kSpeedRatio || is_saturated(transport_.self());
-  if (has_news && ticks_ % kTicksPerReport == 0) announce();
+  if (ticks_ % kTicksPerReport != 0) return;
+  stolen_ = settings_.stolen_share();
+  if (has_news) announce();
 }
 
 Duration SlowServerDetector::upper_quartile(Samples samples) {

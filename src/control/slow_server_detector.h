@@ -31,6 +31,8 @@ class SlowServerDetector {
   bool is_stuck() const;
   // Whether `server`, which may be this one or a peer, has lately had no time to spare.
   bool is_saturated(PeerId server) const;
+  // The share of its machine's time that the host has lately taken.
+  float stolen() const { return stolen_; }
   // Whether this server is slow, and `server` should lead in its place.
   bool should_take_over(PeerId server) const;
   // Whether `server` is so slow that it would soon hand a group back to this one.
@@ -72,6 +74,7 @@ class SlowServerDetector {
   size_t saturated_until_tick_ = 0;
   Instant ticked_at_;
   double cpu_seconds_ = 0;
+  float stolen_ = 0;
   std::map<PeerId, PeerReport> others_;
 };
 

@@ -1,5 +1,6 @@
 // Measures how much of the processor time that a virtual machine wants is taken by its host. Such a
-// machine stalls now and then, in its network as well as in its servers, and so makes a bad relay.
+// machine stalls now and then, in its network as well as in its servers, and so makes a bad relay
+// or leader.
 #pragma once
 
 #include <array>
@@ -24,7 +25,8 @@ class StolenTime {
   }
 
  private:
-  static constexpr double kDecay = 0.9;
+  // At five calls a second, a machine that turns starved is seen as such within one.
+  static constexpr double kDecay = 0.75;
   // An idle machine's few ticks prove little.
   static constexpr double kFewTicks = 20;
 

@@ -16,6 +16,7 @@ SimulatedServer::SimulatedServer(World& world, Host& machine,
       host_(machine),
       random_(world.random.next()) {
   settings.control_plane.cpu_seconds = [this] { return host_.clock().spent() / 1.0s; };
+  settings.control_plane.stolen_share = [this] { return stolen_share; };
   on_exit = [this](const std::string& last_words) {
     fmt::print(stderr, "{} stopped by itself: {}\n", address(), last_words);
     std::abort();

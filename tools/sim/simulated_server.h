@@ -51,6 +51,8 @@ class SimulatedServer final : private Process {
 
   // Read at each start.
   server::ServerSettings settings;
+  // What the server measures as the share of its time that the host takes.
+  float stolen_share = 0;
   // To be replaced only while the server is down.
   store::Drive drive;
   // In the machine's memory: a kill keeps them, and a power cut does not.
