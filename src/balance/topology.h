@@ -5,12 +5,14 @@
 // than the work in them. So about the square root of their number of servers become *relays*. Each
 // client sends everything to one of them (routing/relays.h), leaders are gathered on few servers,
 // and every link keeps a *gap* between its packets. The cluster's packets in a second are then its
-// links divided by the gap, whatever the rate of operations.
+// links divided by the gap, whatever the rate of operations. A cluster that has no more servers
+// than that makes all of them relays, and all lead too. Servers that run short of time first get a
+// longer gap, and only then more relays.
 //
 // Relays hide the clients and their packets from the homes. So the way back depends only on what
 // relays do not change, which is the number of clients and of operations.
 //
-// See journal/topology.md.
+// See journal/topology.md and journal/every-server-relays.md.
 #pragma once
 
 #include <array>
@@ -67,6 +69,8 @@ struct Demand {
   uint64_t clients = 0;
   // At least as many as any one server would get if there were no relays.
   uint64_t busiest_operations_per_s = 0;
+  // The share of its time that the median leader is busy, or the median relay if that is more.
+  float busy = 0;
 };
 
 Demand demand_on(std::span<const TopologyServer> servers);

@@ -32,7 +32,8 @@ void add_to_mean(Value& mean, Value sample, bool is_first) {
 
 Demand higher_of(Demand one, Demand other) {
   return {std::max(one.clients, other.clients),
-          std::max(one.busiest_operations_per_s, other.busiest_operations_per_s)};
+          std::max(one.busiest_operations_per_s, other.busiest_operations_per_s),
+          std::max(one.busy, other.busy)};
 }
 
 }  // namespace

@@ -187,17 +187,33 @@ TEST_F(TopologyTest, ASlowRelayIsToldToSendItsClientsAwayLongBeforeItIsReplaced)
   EXPECT_EQ(sent_away[delayed], 20);
 }
 
-TEST_F(TopologyTest, RelaysThatAreShortOfTimeGetCompany) {
+TEST_F(TopologyTest, RelaysThatAreShortOfTimeGetALongerGapAndThenCompany) {
   surge();
-  rate = 3'000'000;
-  EXPECT_EQ(run_for(30s), 0) << "50% busy";
-  rate = 4'800'000;
+  rate = 4'200'000;
+  EXPECT_EQ(run_for(30s), 0) << "70% busy";
+  rate = 5'700'000;
   EXPECT_EQ(run_for(2s), 1);
-  EXPECT_EQ(run_for(30s), 0);
-  EXPECT_EQ(topology().relays_size(), 30);
+  EXPECT_EQ(topology().gap_us(), 8000);
+  EXPECT_EQ(topology().relays_size(), 20);
+  EXPECT_EQ(run_for(30s), 1);
+  EXPECT_EQ(topology().relays_size(), 25);
   rate = 500'000;
-  run_for(30s);
-  EXPECT_EQ(topology().relays_size(), 22) << "near enough to 20";
+  run_for(45s);
+  EXPECT_EQ(topology().relays_size(), 20);
+  EXPECT_EQ(topology().gap_us(), 5000);
+}
+
+TEST_F(TopologyTest, LeadersThatAreShortOfTimeGetALongerGapThatOutlastsALull) {
+  surge();
+  leaders_busy = 900;
+  EXPECT_EQ(run_for(30s), 1);
+  EXPECT_EQ(topology().gap_us(), 8000);
+  leaders_busy = 700;
+  EXPECT_EQ(run_for(30s), 0);
+  leaders_busy = 200;
+  EXPECT_EQ(run_for(9s), 0);
+  EXPECT_EQ(run_for(15s), 1);
+  EXPECT_EQ(topology().gap_us(), 5000);
 }
 
 TEST_F(TopologyTest, LeadersStayGatheredIfMoreLinksCouldNotBeBorne) {
@@ -245,6 +261,22 @@ TEST(ChooseTopology, ASmallClustersGapFollowsWhatItsPacketsCost) {
     fixed.mutable_setting()->set_relays(2);
     EXPECT_EQ(choose_topology(fixed, servers, {.clients = 200}, Stillness::kSettled, {}).gap_us(),
               gap_us);
+  }
+}
+
+TEST(ChooseTopology, EveryServerOfASmallClusterRelaysWithALongerGap) {
+  for (const auto& [size, relays, gap_us] : {std::tuple(6, 6, 3000), {12, 4, 1000}}) {
+    std::vector<TopologyServer> servers(size, {.latest_busy = {1, 1}, .packet_cost = 15us});
+    for (size_t i = 0; i < servers.size(); i++) {
+      servers[i].id = PeerId{i + 1};
+      servers[i].machine = std::string_view("abcdefghijkl").substr(i, 1);
+      servers[i].callers.set_packets_per_s(20'000);
+    }
+    const pb::Topology topology =
+        choose_topology({}, servers, {.clients = 100}, Stillness::kJustChanged, {});
+    EXPECT_EQ(topology.relays_size(), relays);
+    EXPECT_EQ(topology.gap_us(), gap_us);
+    EXPECT_FALSE(topology.gather_leaders());
   }
 }
 
