@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "balance/testing.h"
 #include "base/serialize.h"
 
@@ -43,6 +45,8 @@ TEST(Leaders, LeaveARelayUnlessAllMembersAreRelays) {
   choose_leaders(directory, any_group);
   EXPECT_EQ(Shares(directory).leads.at(members[0]), 0);
   EXPECT_EQ(Shares(directory).leads.at(members[1]), 6);
+  for (const pb::Directory::Group& group : directory.groups() | std::views::drop(1))
+    EXPECT_EQ(members_of(group).back(), members[0]) << "it is the last resort of a slow leader";
 
   directory.mutable_topology()->add_relays(raw(members[1]));
   directory.mutable_topology()->add_relays(raw(members[2]));

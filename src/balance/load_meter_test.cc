@@ -85,6 +85,14 @@ TEST_F(LoadMeterTest, CountsTimeThatOperationsDoNotExplainOnlyWhenNoneIsLeft) {
   EXPECT_GT(meter.describe().load(), 0.95);
 }
 
+TEST_F(LoadMeterTest, SeesASurgeInAServerThatMostlyFollowsAndRelays) {
+  signal.busy = 0.9F;
+  serve(5s, 1);
+  EXPECT_FALSE(meter.last_round().is_surge);
+  serve(100ms, 20, 3);
+  EXPECT_TRUE(meter.last_round().is_surge);
+}
+
 TEST_F(LoadMeterTest, CountsTimeThatTheHostTakes) {
   planner_advice.mutable_own()->set_unusual_theft(0.3F);
   serve(3s, 20);

@@ -32,6 +32,8 @@ constexpr float kPauseSeconds = 1;
 constexpr float kUndoSeconds = 10;
 // A smaller share of a server's work is lost in the noise of its sample.
 constexpr float kLeastShare = 1.0F / 64;
+// Less room than this may be only a lull, and would be filled with crumbs.
+constexpr float kLeastRoom = 0.05F;
 // A server that is short of time gives keys away only once it has this share of the usual server's
 // spare time, or less. Near capacity, evening out smaller differences would never end.
 constexpr float kTellingShareOfSpare = 0.5F;
@@ -242,8 +244,9 @@ const Server* cheapest_of(std::span<const Server* const> servers, const Outcome&
   float least_price = 0;
   const float saving = outcome.saving(settings);
   for (const Server* server : servers) {
-    const float work = std::min(wanted, outcome.room_in(*server, level));
-    if (work <= 0) continue;
+    const float room = outcome.room_in(*server, level);
+    const float work = std::min(wanted, room);
+    if (work <= 0 || room < kLeastRoom) continue;
     Outcome filled = outcome;
     filled.add(server->id, work);
     const float price = (saving - filled.saving(settings)) / work;

@@ -153,6 +153,11 @@ TEST_F(PlanTest, NothingMovesWhenAllServersAreShortOfTime) {
     EXPECT_TRUE(first_moves(work, evenly_over(220), 3s).empty()) << work;
 }
 
+TEST_F(PlanTest, ASaturatedServerDoesNotFillALullWithCrumbs) {
+  add_servers(10, 0.77F);
+  EXPECT_TRUE(first_moves(1.2F, evenly_over(220), 3s).empty());
+}
+
 TEST_F(PlanTest, APieceThatCannotBeDividedStaysAndTheRestLeaves) {
   add_servers(10, 0.05F);
   const auto traffic = [&](Duration) {
@@ -242,13 +247,23 @@ TEST_F(PlanTest, ASurgeIsNotCutIntoCrumbs) {
   add_servers(40, 0.05F);
   Situation again = sample(1.2F, evenly_over(40));
   again.branches.front().is_loose = true;
-  EXPECT_LE(deal_out(again, settings).moves.size(), 5U);
+  EXPECT_TRUE(deal_out(again, settings).moves.empty());
+  const auto mostly_cold = [&](Duration) {
+    return random.below(random.chance(0.3) ? 40 : 900'000);
+  };
+  EXPECT_TRUE(deal_out(sample(3, mostly_cold), settings).moves.empty());
   servers.front().load = 1;
   EXPECT_LE(deal_out(sample(0.2F, evenly_over(40)), settings).moves.size(), 2U);
 }
 
+TEST_F(PlanTest, ASurgeIsSharedWithServersThatAreNearlyFull) {
+  add_servers(5, 0.85F);
+  servers.front().load = 0.8F;
+  EXPECT_GE(targets_of(deal_out(sample(0.6F, evenly_over(220)), settings).moves).size(), 4U);
+}
+
 TEST_F(PlanTest, ASurgeStaysIfItIsOneKeyOrNobodyHasRoom) {
-  add_servers(10, 0.85F);
+  add_servers(10, 1);
   EXPECT_TRUE(deal_out(sample(3, evenly_over(220)), settings).moves.empty());
   add_servers(10, 0.05F, 0, 0.7F);
   EXPECT_TRUE(deal_out(sample(3, evenly_over(1)), settings).moves.empty());

@@ -6,6 +6,10 @@
 // targets must also clear the backlog, and have only their spare time for that. And each further
 // step stops the keys again. So a surge is spread far wider than its steady traffic needs, and the
 // usual plan gathers it later if that pays.
+//
+// Keys are dealt out only once. The backlog of any stall or move looks like a surge too, and if
+// each cut its slice into a dozen again, the range would soon be in single leaves. So slices that
+// were moved for their traffic are left to the usual plan. See journal/rare-moves.md.
 #pragma once
 
 #include "balance/plan.h"
@@ -18,13 +22,9 @@ struct SurgePlan {
   std::vector<Situation::Target> spares;
 };
 
-// Has no moves if no other server has room.
+// Has no moves if every other server is saturated, or if most of the work is in keys that are
+// scattered or were dealt out before.
 SurgePlan deal_out(const Situation& situation, const PlanSettings& settings);
-
-// Whether most of the work is in slices that were moved for their traffic. While a backlog clears,
-// their homes see bursts that look like surges. If each cut its slice into a dozen again, the range
-// would soon be in single leaves. So such a surge must last, and is cut no finer than it needs.
-bool was_dealt_out_before(const Situation& situation);
 
 // The stretches of keys that have had traffic.
 std::vector<KeyRange> hot_spans(const Situation& situation);
