@@ -106,8 +106,8 @@ TEST_F(LoadMeterTest, SamplesPeriodicTrafficEvenlyAndWithinItsBound) {
 }
 
 TEST_F(LoadMeterTest, IgnoresAStallButNotAMachineThatStaysSlowerThanTheRest) {
-  signal.late = 20ms;
-  serve(100ms, 20);
+  signal.late = 100ms;
+  serve(400ms, 20);
   signal.late = {};
   serve(400ms, 20);
   EXPECT_LT(load(), 0.6);

@@ -15,7 +15,7 @@ using End = Move::End;
 
 // The loads up to which a plan may fill its targets, as shares of their slack. So nothing is moved
 // when all servers are beyond the last.
-constexpr std::array kLevels{0.0F, 0.2F, 0.4F, 0.6F};
+constexpr std::array kLevels{0.0F, 0.2F, 0.4F, 0.6F, 0.8F};
 // A server that has used this share of its slack is saturated, and its price rises no further.
 constexpr float kSaturated = 0.85F;
 // Time that a move adds counts this many times. So a move and its reverse never both seem to save

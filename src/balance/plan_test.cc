@@ -148,14 +148,16 @@ TEST_F(PlanTest, WritesAreSpreadOverServersThatDoNotFollowEachOther) {
 }
 
 TEST_F(PlanTest, NothingMovesWhenAllServersAreShortOfTime) {
-  for (const float load : {0.82F, 0.9F, 1.0F, 1.5F}) add_servers(5, load, load / 2);
+  for (const float load : {0.86F, 0.9F, 1.0F, 1.5F}) add_servers(5, load, load / 2);
   for (const float work : {0.8F, 1.0F, 3.0F})
     EXPECT_TRUE(first_moves(work, evenly_over(220), 3s).empty()) << work;
 }
 
 TEST_F(PlanTest, ASaturatedServerDoesNotFillALullWithCrumbs) {
-  add_servers(10, 0.77F);
+  add_servers(10, 0.87F);
   EXPECT_TRUE(first_moves(1.2F, evenly_over(220), 3s).empty());
+  add_servers(1, 0.8F);
+  EXPECT_EQ(targets_of(first_moves(1.2F, evenly_over(220), 3s)), std::set{servers.back().id});
 }
 
 TEST_F(PlanTest, APieceThatCannotBeDividedStaysAndTheRestLeaves) {
