@@ -103,6 +103,9 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [growing-queues](growing-queues.md) | An overload is a queue that has grown for three seconds |
 | [cold-clients](cold-clients.md) | Routes in linear time, which did not mend the cold start |
 | [moves-on-noise](moves-on-noise.md) | Only load that lasts, and does not shrink, moves a range |
+| [rare-moves](rare-moves.md) | Keys are dealt out only once, and near capacity only a server that is much fuller than most gives any away |
+| [starved-leaders](starved-leaders.md) | Leaders leave a machine whose host takes 30% of its time |
+| [every-server-relays](every-server-relays.md) | In a small cluster all servers relay and lead, and under load the gap grows before the relays do |
 | [waiting-in-the-price](waiting-in-the-price.md) | Fixed prices for mirrors, and checks that overlap |
 | [unlogged-losers](unlogged-losers.md) | A losing write needs no log entry |
 | [late-seconds](late-seconds.md) | What stalled loops and commits, and what a write still costs |

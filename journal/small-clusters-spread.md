@@ -1,5 +1,7 @@
 # A small cluster spreads its leaders
 
+A still smaller one now [makes every server a relay](every-server-relays.md).
+
 Leaders are [gathered](gathered-leaders.md) only if that saves a relay a fifth of its links.
 With 120 servers and 400 clients it saves half, and with 30 and 100 a third, so those are as before.
 With six servers it saved two links of 54, and left two servers with no calls while two were saturated.
