@@ -32,9 +32,11 @@ Single runs of 5 s, each after a restart, on a machine of 32 cores that ran noth
 | Three that mostly lead nothing, 3.5 ms | 111, timed out, 27,000 | 1,104, timed out, 1.7M | 0.87 to 0.98 |
 | Two that lead, 5 ms | 102, 1,484, 63 | 1,261, timed out, 1.6M | Relays 1.0, others 0.6 to 0.75 |
 | Three that lead, 5 ms | 33, 152, 0 | 237, timed out, 299,000 | Relays 1.0, others 0.8 |
+| The same, lending only above 0.75 | 36, 195, 0 | 143, timed out, 433,000 | Relays 0.95 to 0.98, others 0.7 to 0.9 |
 | **Six, 5 ms** | 34, 230, 0 | 135, 1,551, 6,500 | 0.92 to 1.0 |
 | Six, 5 ms, lending only above 0.75 | 95, 1,695, 116 | 171, timed out, 221,000 | 0.91 to 1.0 |
 | None, 5 ms | 43, 164, 0 | 87, 1,338, 6,700 | 0.91 to 0.99 |
+| None, 10 ms, lending only above 0.75 | 44, 166, 0 | 87, 821, 1,600 | 0.83 to 1.0 |
 | None, 15 ms | 40, 168, 0 | 79, 1,299, 0 | 0.81 to 1.0 |
 
 Going direct with a long gap costs the servers about as much as six relays do, and failed more gently. But it costs each client 10 to 13 µs a call and not 7, its median is nearer to 50 ms, and its packets grow with the clients times the servers.
