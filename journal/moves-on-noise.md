@@ -24,7 +24,7 @@ A busy server also planned on rounds of 50 to 100 ms, and its speed was judged f
 A quarter of its neighbours' load counts against a target, since late seconds came when two hot homes shared a machine. None of these changes was measured by itself.
 On one machine at 1.4M, one pair of runs had medians of 2.7 / 4.0 ms before and 2.3 / 3.5 after.
 
-[A later change](rare-moves.md) made this story pass at every seed that was tried.
+[A later change](rare-moves.md) made this story pass for 29 seeds of 30.
 `BusyServers.ComeToRestNearTheirCapacity` holds the plan to two moves in two seconds, at 60% of the servers' time.
 It passes at its own seed, but failed for 10 seeds of 30. It looks after two seconds, while the plan was still making small corrections. And a fifth of its calls wrote, which the plan counts at every replica and the story charged only at the home, so the plan saw loads of 0.96.
 With reads alone, 12 seeds made 1 to 11 moves in the first two seconds, up to 4 in each of the next two such spans, and none from the eighth second to the twelfth. A form of the story with reads alone, which looked then, was less strict, and was taken back.

@@ -29,9 +29,11 @@ It charges a write once, but the meter's least cost counted four times: twice at
 | That, and a plan must add half to the server's spare time | 12 of 12, four with no move to spare. A lasting load of 0.62 was no longer spread to idle servers |
 | The same, but a plan aims for that much | 14 of 15 |
 | That, and a plan's credit decays in 0.3 s | 14 of 15 |
-| **The least cost, and half the median's spare time** | 30 of 30 |
+| The least cost, and half the median's spare time | 30 of 30 |
+| **That, with the rest of this entry** | 29 of 30 |
 
 The late moves nearly all went to the opening's first home, which had dealt everything out. Rent-or-buy delays a move that saves little, so those trickle on for seconds unless a rule excludes them.
+In the seed that fails, one server's plans came to nothing for a second, as its targets seem to have declined. A target now takes a slice if it stays a tenth below the source, which did not mend that seed.
 The price is that one server may stay at 0.2 while most are at 0.7 and some at 0.8.
 
 ## Each change's gain
