@@ -486,6 +486,7 @@ The first letter of an ID names the part. [The README](../../README.md#known-iss
 | [late-holds-with-right-clocks](late-holds-with-right-clocks.md) | Late holds in an upgrade, and the early end that mending them exposed |
 | [a-clock-shown-too-soon](a-clock-shown-too-soon.md) | A hold ended early, because a starting server had not opened its replicas |
 | [limits-met-at-run-time](limits-met-at-run-time.md) | Waits that slow disks outlasted, and limits on threads, files, links and packets |
+| [slow-disks-stop-a-write-across-groups](slow-disks-stop-a-write-across-groups.md) | Waits between homes now follow the measured times of syncs |
 | [bugs-found](bugs-found.md) | What all of those found |
 | [a-rescue-after-a-shrink](a-rescue-after-a-shrink.md) | A rescue after a shrink |
 | [delayed-frames-look-like-a-queue](delayed-frames-look-like-a-queue.md) | A link's injected delay looked like a queue |

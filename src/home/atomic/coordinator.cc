@@ -447,16 +447,19 @@ Instant Coordinator::turn(Instant now) {
   if ((attempts_.empty() && paused_.empty()) || !leadership_.is_held()) return kNever;
   finish_applied();
   Instant wake = kNever;
+  const Duration allowance =
+      ready_.empty() ? 0ns : requests_.allowance_for_disks(leadership_.group().id());
   for (const uint64_t id : std::exchange(ready_, {})) {
     Attempt& attempt = attempts_.at(id);
     if (decide(attempt, now)) continue;
-    if (now >= attempt.give_up_at) {
+    const Instant give_up_at = attempt.give_up_at + allowance;
+    if (now >= give_up_at) {
       refuse(attempt, pb::Reply::UNAVAILABLE);
       continue;
     }
     ready_.push_back(id);
     is_near_an_end_ |= attempt.asked_time && attempt.runs_own_steps();
-    wake = std::min(wake, attempt.give_up_at);
+    wake = std::min(wake, give_up_at);
   }
   for (; !paused_.empty() && paused_.begin()->first <= now; paused_.erase(paused_.begin())) {
     waiting_.add(paused_.begin()->second);

@@ -1,10 +1,23 @@
 #include "home/atomic/requests.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <utility>
 
 #include "walk/steps.h"
 
 namespace roamtree::home {
+namespace {
+
+// A request may wait for a pin, which lasts for two commits, and then needs one of its own. A commit
+// takes up to two syncs, and a request is given only a part of its timeout for each purpose.
+constexpr int kSyncsAllowed = 12;
+
+}  // namespace
+
+Duration Requests::allowance_for_disks(GroupId group) const {
+  return kSyncsAllowed * walker_.sync_time_of(group);
+}
 
 pb::Continuation Requests::make_write(pb::Write::Kind kind, std::string steps,
                                       std::string coordination) {
@@ -26,7 +39,11 @@ void Requests::send(pb::Continuation request, uint32_t timeout_ms, Handler handl
 }
 
 void Requests::flush() {
+  absl::flat_hash_map<GroupId, Duration> allowances;
   for (Unsent& unsent : std::exchange(unsent_, {})) {
+    const auto [allowance, is_new] = allowances.try_emplace(likely_group_of(unsent.request.key()));
+    if (is_new) allowance->second = allowance_for_disks(allowance->first);
+    unsent.timeout_ms += allowance->second / 1ms;
     auto handler = [&walker = walker_, alive = std::weak_ptr(alive_), key = unsent.request.key(),
                     senders_handler = std::move(unsent.handler)](const pb::Reply& reply) {
       if (!alive.expired()) senders_handler(reply);

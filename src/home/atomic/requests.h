@@ -27,7 +27,10 @@ class Requests {
     const std::optional<routing::Owner> owner = walker_.routes().find(Position{key});
     return owner ? owner->group : kTopGroup;
   }
-  // The request leaves at the next `flush`, since its sender may be in the middle of anything.
+  // What to add to any wait for this group, so that it is long enough however slow the disks are.
+  Duration allowance_for_disks(GroupId group) const;
+  // The request leaves at the next `flush`, since its sender may be in the middle of anything. Its
+  // timeout is lengthened by the allowance for its group.
   void send(pb::Continuation request, uint32_t timeout_ms, Handler handler);
   void flush();
   bool has_unsent() const { return !unsent_.empty(); }
