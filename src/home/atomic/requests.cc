@@ -1,7 +1,5 @@
 #include "home/atomic/requests.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <utility>
 
 #include "walk/steps.h"
@@ -12,11 +10,23 @@ namespace {
 // A request may wait for a pin, which lasts for two commits, and then needs one of its own. A commit
 // takes up to two syncs, and a request is given only a part of its timeout for each purpose.
 constexpr int kSyncsAllowed = 12;
+constexpr Duration kSamplingInterval = 10ms;
+// The highest time of a sync is remembered for this long, and for two allowances more.
+constexpr Duration kLeastMemory = 1s;
 
 }  // namespace
 
-Duration Requests::allowance_for_disks(GroupId group) const {
-  return kSyncsAllowed * walker_.sync_time_of(group);
+Duration Requests::allowance_for_disks(GroupId group) {
+  SyncTime& time = sync_times_[group];
+  if (const Instant now = clock_.now(); now >= time.sampled_at + kSamplingInterval) {
+    time.sampled_at = now;
+    const Duration sample = walker_.sync_time_of(group);
+    if (sample >= time.highest || now >= time.forget_at) time.highest = sample;
+    if (2 * sample >= time.highest) {
+      time.forget_at = now + kLeastMemory + 2 * kSyncsAllowed * time.highest;
+    }
+  }
+  return kSyncsAllowed * time.highest;
 }
 
 pb::Continuation Requests::make_write(pb::Write::Kind kind, std::string steps,
@@ -39,14 +49,17 @@ void Requests::send(pb::Continuation request, uint32_t timeout_ms, Handler handl
 }
 
 void Requests::flush() {
-  absl::flat_hash_map<GroupId, Duration> allowances;
   for (Unsent& unsent : std::exchange(unsent_, {})) {
-    const auto [allowance, is_new] = allowances.try_emplace(likely_group_of(unsent.request.key()));
-    if (is_new) allowance->second = allowance_for_disks(allowance->first);
-    unsent.timeout_ms += allowance->second / 1ms;
-    auto handler = [&walker = walker_, alive = std::weak_ptr(alive_), key = unsent.request.key(),
+    const GroupId group = likely_group_of(unsent.request.key());
+    unsent.timeout_ms += allowance_for_disks(group) / 1ms;
+    auto handler = [this, group, &walker = walker_, alive = std::weak_ptr(alive_),
+                    key = unsent.request.key(),
                     senders_handler = std::move(unsent.handler)](const pb::Reply& reply) {
-      if (!alive.expired()) senders_handler(reply);
+      if (!alive.expired()) {
+        // A disk that was idle shows how slow it is only now.
+        if (reply.status() == pb::Reply::UNAVAILABLE) allowance_for_disks(group);
+        senders_handler(reply);
+      }
       // Only the key's home corrects a route, and a wrong route may never lead there.
       if (reply.status() == pb::Reply::UNAVAILABLE) walker.find_route_again(Position{key});
     };

@@ -2,6 +2,8 @@
 // itself. They are routed like any other, so they follow keys that have moved.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -18,7 +20,8 @@ class Requests {
   // no answer in time is given the status UNAVAILABLE, though it may yet take effect.
   using Handler = std::function<void(const pb::Reply&)>;
 
-  Requests(walk::Walker& walker, Random& random) : walker_(walker), random_(random) {}
+  Requests(walk::Walker& walker, const Clock& clock, Random& random)
+      : walker_(walker), clock_(clock), random_(random) {}
 
   // A write that only servers send, to the key of the first of its packed steps.
   pb::Continuation make_write(pb::Write::Kind kind, std::string steps, std::string coordination);
@@ -28,7 +31,7 @@ class Requests {
     return owner ? owner->group : kTopGroup;
   }
   // What to add to any wait for this group, so that it is long enough however slow the disks are.
-  Duration allowance_for_disks(GroupId group) const;
+  Duration allowance_for_disks(GroupId group);
   // The request leaves at the next `flush`, since its sender may be in the middle of anything. Its
   // timeout is lengthened by the allowance for its group.
   void send(pb::Continuation request, uint32_t timeout_ms, Handler handler);
@@ -42,12 +45,21 @@ class Requests {
     Handler handler;
   };
 
+  // A disk's signal falls between two syncs, so the highest is remembered.
+  struct SyncTime {
+    Duration highest{};
+    Instant sampled_at{};
+    Instant forget_at{};
+  };
+
   walk::Walker& walker_;
+  const Clock& clock_;
   Random& random_;
   // These writes leave no retry record. Their IDs only tell them apart at their homes.
   uint64_t session_ = 0;
   uint64_t sequence_ = 0;
   std::vector<Unsent> unsent_;
+  absl::flat_hash_map<GroupId, SyncTime> sync_times_;
   // The walker outlives this, and its handlers watch this pointer.
   const std::shared_ptr<bool> alive_ = std::make_shared<bool>();
 };
