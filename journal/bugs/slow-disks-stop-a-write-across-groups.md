@@ -12,7 +12,7 @@ A resolution had 750 ms, so it would have been sent again for ever.
 | The deciding home's own commits | An idle home has made none, and the other group's disks may be the slow ones |
 | The time of a sync that each server states in its signal | Chosen. It is there already, for every member of every group |
 
-The signal tells how long the present sync has lasted, and falls to nothing between two. Taken as it was, it changed nothing, so a home remembers the highest that it has seen.
+Taken as it was, the signal changed nothing. It counted no delay as more than 100 ms, which no longer holds for the disk. And it falls to nothing between two syncs, so a home remembers the highest that it has seen.
 The median of a group's members counts, so one hung disk lengthens no timeout.
 A server states at most 1 s, so a group of which this server is no member is allowed at most 12 s more.
 The story is `AWriteCommitsAndIsResolvedThoughEverySyncTakesASecond`.

@@ -7,8 +7,8 @@
 namespace roamtree::home {
 namespace {
 
-// A request may wait for a pin, which lasts for two commits, and then needs one of its own. A commit
-// takes up to two syncs, and a request is given only a part of its timeout for each purpose.
+// A request may wait for a pin, which lasts for two commits, and then needs one of its own. A
+// commit takes up to two syncs, and a request is given only a part of its timeout for each purpose.
 constexpr int kSyncsAllowed = 12;
 constexpr Duration kSamplingInterval = 10ms;
 // The highest time of a sync is remembered for this long, and for two allowances more.
