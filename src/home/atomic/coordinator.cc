@@ -15,6 +15,7 @@ const Bound kMostOpenBytes{"bytes in a home's open attempts", 32 << 20, /*least=
 // An attempt that has given way pauses for about as long as the other needs to finish.
 constexpr Duration kShortestPause = 1ms;
 constexpr Duration kLongestPause = 5ms;
+constexpr Duration kAllowanceOfSlowDisks = 1s;
 // A part is given as long as its call has lasted, up to this, since a caller that is refused allows
 // its next attempt no more time.
 constexpr uint32_t kLongestTimeoutMs = 2000;
@@ -410,8 +411,18 @@ void Coordinator::give_way(Attempt& attempt) {
   const int64_t left_ms = attempt.write.timeout_ms() - 2 * ((again - attempt.began_at) / 1ms);
   if (left_ms <= 0) return refuse(attempt, pb::Reply::UNAVAILABLE);
   attempt.write.set_timeout_ms(left_ms);
-  paused_.emplace(again, std::move(attempt.write));
+  // On slow disks the request must also outwait the pins that its other parts are making, or its
+  // attempts would give way to each other for ever.
+  Duration allowance{};
+  walk::any_key_of(attempt.write, [&](std::string_view key) {
+    allowance = std::max(allowance, requests_.allowance_for_disks(requests_.likely_group_of(key)));
+    return false;
+  });
+  const bool has_slow_disks = allowance >= kAllowanceOfSlowDisks;
+  const uint64_t request = attempt.request;
+  paused_.emplace(has_slow_disks ? again + allowance / 2 : again, std::move(attempt.write));
   end(attempt);
+  requests_under_way_.insert(request);
 }
 
 // The attempt must not be one that may yet commit.
@@ -462,6 +473,7 @@ Instant Coordinator::turn(Instant now) {
     wake = std::min(wake, give_up_at);
   }
   for (; !paused_.empty() && paused_.begin()->first <= now; paused_.erase(paused_.begin())) {
+    requests_under_way_.erase(request_of(paused_.begin()->second));
     waiting_.add(paused_.begin()->second);
     wake = now;
   }
