@@ -175,7 +175,7 @@ Any change to the packets deals every seed anew, so each release meets the rares
 ### A fuzzer
 
 `node_fuzz` made a leaf with a right checksum, whose row was marked as expiring, with a time of zero. Packing its rows copied that byte too. No writer is known to make such a row. The packer now goes by where the value lies.
-The fuzzers have a fixed seed, but any change to their code takes them elsewhere, so each was also run with five other seeds.
+The fuzzers have a fixed seed, but any change to their code takes them elsewhere, so each was also run with five other seeds, and passed.
 
 ### Runs
 
@@ -187,3 +187,8 @@ All were on a machine with a load of 80 to 150.
 | `processes` and `plain_timed`, twice | Passed, in 504 and 515 s |
 | Real processes with the thread sanitizer, and with the address sanitizer | Passed, in 166 and 159 s |
 | `plain_units`, `tidy`, `other_seeds`, `scripts/demo` | Passed |
+| `processes`, with the sampled trace | No failure in 1,140 tests. It was then stopped from outside, at 99% |
+| `processes`, with the fixes of the seeds and the fuzzer | Passed, in 509 s |
+| The tests of `open_bugs` | Passed. One lacked a Node package, and was skipped |
+
+`crowded` has not been run. Its busy programs share the tests' session, so the two tests that allow no error may fail there as they did above.
