@@ -59,8 +59,17 @@ std::optional<bool> is_plainly_empty(tree::NodeSource& nodes, const tree::Branch
 // No leaf ever leaves its generation, and no ID is used twice. So if this leaf covers a key, a
 // descent would end there.
 const tree::Node* hinted_leaf(tree::NodeSource& nodes, const tree::Branch& generation,
-                              const RecordHint& hint) {
-  return hint.root == generation.root ? nodes.peek(hint.leaf) : nullptr;
+                              const Foresight* seen) {
+  const bool is_in_it = seen != nullptr && seen->record_root == generation.root;
+  return is_in_it ? nodes.peek(seen->record.leaf) : nullptr;
+}
+
+size_t hinted_index(const Foresight* seen) {
+  return seen != nullptr ? seen->record.index : SIZE_MAX;
+}
+
+bool shows_absence(const tree::Node* hinted, const Foresight* seen) {
+  return hinted != nullptr && seen->is_unrecorded && seen->record.is_exact_in(*hinted);
 }
 
 }  // namespace
@@ -120,37 +129,45 @@ std::vector<tree::Branch> IdGenerations::branches() const {
 
 std::optional<IdGenerations::Found> IdGenerations::find_first(tree::NodeSource& nodes,
                                                               std::span<const std::string> row_keys,
-                                                              const RecordHint& hint) const {
+                                                              const Foresight* seen) const {
   const uint64_t date_ms = date_of(row_keys.front());
   Found found{.key = row_keys.size()};
   bool is_complete = true;
   const size_t searched = date_ms > closed_newest_ms_ ? 1 : generations_.size();
   for (const Generation& generation : std::span(generations_).last(searched)) {
     if (generation.newest_ms < date_ms) continue;
-    const tree::Node* leaf = hinted_leaf(nodes, generation.branch, hint);
+    const tree::Node* leaf = hinted_leaf(nodes, generation.branch, seen);
     for (size_t key = 0; key < found.key; ++key) {
       const Position at{row_keys[key]};
       if (leaf == nullptr || !leaf->covers(at)) leaf = tree::descend(nodes, generation.branch, at);
       is_complete &= leaf != nullptr;
       if (leaf == nullptr) continue;
       const std::optional<tree::Row> row =
-          leaf->row_at(leaf->lower_bound(at.key, hint.index), at.key);
+          leaf->row_at(leaf->lower_bound(at.key, hinted_index(seen)), at.key);
       if (row) found = {key, row->value};
     }
   }
   return is_complete ? std::optional(found) : std::nullopt;
 }
 
+bool IdGenerations::is_known_to_lack(tree::NodeSource& nodes, const Foresight* seen) const {
+  return shows_absence(hinted_leaf(nodes, generations_.back().branch, seen), seen) &&
+         date_of(seen->record_key) > closed_newest_ms_;
+}
+
 bool IdGenerations::add(tree::Edit& edit, std::span<const tree::Row> rows, FeatureLevel level,
-                        uint64_t now_ms, const RecordHint& hint) {
+                        uint64_t now_ms, const Foresight* seen) {
   Generation& open = generations_.back();
   const tree::Row& first = rows.front();
   const Position at{first.key};
-  const tree::Node* leaf = hinted_leaf(edit, open.branch, hint);
-  if (leaf == nullptr || !leaf->covers(at)) leaf = tree::descend(edit, open.branch, at);
-  if (leaf == nullptr) return false;
-  const size_t index = leaf->lower_bound(first.key, hint.index);
-  const tree::Splice splice{index, leaf->key_is(index, first.key), first};
+  const tree::Node* leaf = hinted_leaf(edit, open.branch, seen);
+  tree::Splice splice{hinted_index(seen), /*removes=*/false, first};
+  if (!shows_absence(leaf, seen)) {
+    if (leaf == nullptr || !leaf->covers(at)) leaf = tree::descend(edit, open.branch, at);
+    if (leaf == nullptr) return false;
+    splice.index = leaf->lower_bound(first.key, splice.index);
+    splice.removes = leaf->key_is(splice.index, first.key);
+  }
   if (level < kIdGenerations || rows.size() > 1 ||
       !edit.change_in_place(open.branch, *leaf, splice)) {
     tree::Branch branch = open.branch;

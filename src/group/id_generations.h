@@ -24,7 +24,7 @@
 #include <string>
 #include <vector>
 
-#include "group/logged_write.h"
+#include "group/foresight.h"
 #include "proto/group.pb.h"
 #include "tree/edit.h"
 
@@ -50,11 +50,13 @@ class IdGenerations {
   };
   // Finds the first of these rows that exists. Their IDs must have one date.
   std::optional<Found> find_first(tree::NodeSource& nodes, std::span<const std::string> row_keys,
-                                  const RecordHint& hint = {}) const;
+                                  const Foresight* seen = nullptr) const;
+  // Whether what was seen of a write's record still shows that no generation has it.
+  bool is_known_to_lack(tree::NodeSource& nodes, const Foresight* seen) const;
   // The rows must be of one date, and must live until the edit is committed. `now_ms` is the
   // group's time.
   [[nodiscard]] bool add(tree::Edit& edit, std::span<const tree::Row> rows, FeatureLevel level,
-                         uint64_t now_ms, const RecordHint& hint = {});
+                         uint64_t now_ms, const Foresight* seen = nullptr);
   // The root of the generation that takes new rows.
   NodeId open_root() const { return generations_.back().branch.root; }
 

@@ -30,15 +30,7 @@ struct SessionId {
   bool operator==(const SessionId&) const = default;
 };
 
-// Where the record of a caller's ID was found to belong: in the generation that has this root
-// (id_generations.h). It only spares a search, and may be empty or stale.
-struct RecordHint {
-  NodeId root = kNoNode;
-  NodeId leaf = kNoNode;
-  size_t index = 0;
-
-  bool operator==(const RecordHint&) const = default;
-};
+struct Foresight;
 
 // The fields are those of pb::Write and pb::Command::KeyWrite. It owns none of its bytes.
 struct LoggedWrite {
@@ -68,10 +60,8 @@ struct LoggedWrite {
   // The leaf in which the home found the key's place, if any. It spares the replicas their
   // descents, unless the leaf has split or merged since. It has no bearing on the result.
   NodeId leaf_hint = kNoNode;
-  // These are never logged: a replica finds them just before it applies the write (lookahead.h).
-  // The first is a guess at the key's lower bound in its leaf.
-  size_t index_hint = SIZE_MAX;
-  RecordHint record_hint;
+  // This is never logged, and may be null.
+  const Foresight* foresight = nullptr;
 
   bool has_caller_id() const { return !caller_id.empty(); }
   bool fits_in_batch() const {
@@ -100,6 +90,8 @@ class BatchReader {
   uint64_t time_ms() const { return time_ms_; }
   // Empty at the end, or at the first malformed write.
   std::optional<LoggedWrite> next();
+  // The same, with no copy. If it returns false, `write` means nothing.
+  bool next(LoggedWrite& write);
   size_t position() const { return size_ - rest_.size(); }
   bool malformed() const { return malformed_; }
 

@@ -1,7 +1,5 @@
 #include "group/lookahead.h"
 
-#include "tree/locate.h"
-
 namespace roamtree::group {
 namespace {
 
@@ -10,9 +8,8 @@ constexpr size_t kCacheLineBytes = 64;
 constexpr int kSecondLevel = 2;
 
 // A guess, by the leaf as it is before the writes ahead of this one.
-bool will_change(const LoggedWrite& write, const tree::Place& place) {
-  if (write.kind == pb::Write::PUT) return true;
-  return place.leaf->key_is(place.index, write.key) == (write.kind == pb::Write::DELETE);
+bool will_change(const LoggedWrite& write, bool has_row) {
+  return write.kind == pb::Write::PUT || has_row == (write.kind == pb::Write::DELETE);
 }
 
 std::string_view memory_of(const tree::Node& leaf) {
@@ -22,88 +19,113 @@ std::string_view memory_of(const tree::Node& leaf) {
 // An insert or a delete moves all of a leaf's rows.
 [[gnu::always_inline]] inline void prefetch_leaves(std::span<const std::string_view> leaves) {
   for (const std::string_view leaf : leaves) {
+#pragma GCC unroll 8
     for (size_t at = 0; at < leaf.size(); at += kCacheLineBytes) {
       __builtin_prefetch(leaf.data() + at, /*rw=*/0, kSecondLevel);
     }
   }
 }
 
+// A search that began at a hinted leaf may have been in the wrong one.
+bool is_in_its_leaf(std::string_view key, const tree::Place& place) {
+  return (place.index > 0 && place.index < place.leaf->count()) || place.leaf->covers({key});
+}
+
+PlaceHint hint_of(const tree::Place& place) {
+  return {place.leaf->id(), place.leaf->version(), place.index};
+}
+
 }  // namespace
 
 void Lookahead::begin(BatchReader& batch) {
   batch_ = &batch;
-  read_.clear();
-  next_ = 0;
+  count_ = next_ = 0;
 }
 
 const LoggedWrite* Lookahead::next() {
-  if (next_ == read_.size()) read_more();
-  if (read_.empty()) return nullptr;
+  if (next_ == count_) read_more();
+  if (count_ == 0) return nullptr;
   if (next_ == 0) prefetch_leaves(read_[0].changing);
-  if (next_ + 1 < read_.size()) prefetch_leaves(read_[next_ + 1].changing);
+  if (next_ + 1 < count_) prefetch_leaves(read_[next_ + 1].changing);
   return &read_[next_++].write;
 }
 
 void Lookahead::read_more() {
-  read_.clear();
-  next_ = 0;
-  while (read_.size() < kWrites) {
-    const std::optional<LoggedWrite> write = batch_->next();
-    if (!write) break;
-    read_.push_back({*write, batch_->position()});
+  bool has_caller_ids = false;
+  for (count_ = next_ = 0; count_ < kWrites && batch_->next(read_[count_].write); count_++) {
+    Read& read = read_[count_];
+    read.end = batch_->position();
+    read.changing = {};
+    read.write.foresight = &read.foresight;
+    nodes_.expect(read.write.leaf_hint);
+    if (read.write.has_caller_id()) {
+      has_caller_ids = true;
+    } else {
+      group_.sessions().expect(read.write.session_id);
+    }
   }
-  if (read_.empty()) return;
+  if (count_ == 0) return;
   find_rows();
-  find_records();
+  if (has_caller_ids) find_records();
 }
 
 // The loops are short, so that the processor overlaps their misses.
 void Lookahead::find_rows() {
-  const size_t count = read_.size();
+  const std::span<Read> reads(read_.data(), count_);
   std::array<const tree::Node*, kWrites> hinted;
-  for (size_t at = 0; at < count; ++at) {
-    hinted[at] = nodes_.peek(read_[at].write.leaf_hint);
+  std::array<Position, kWrites> positions;
+  for (size_t at = 0; at < count_; ++at) {
+    positions[at] = {reads[at].write.key};
+    hinted[at] = nodes_.peek(reads[at].write.leaf_hint);
     if (hinted[at] != nullptr) hinted[at]->prefetch();
   }
-  for (const Read& each : read_) {
-    if (!each.write.has_caller_id()) group_.sessions().prefetch(each.write.session_id);
+  std::array<const OwnedBranch*, kWrites> branches;
+  group_.owned_branches().find_all({positions.data(), count_}, branches.data());
+  for (const Read& read : reads) {
+    if (!read.write.has_caller_id()) group_.sessions().prefetch(read.write.session_id);
   }
 
-  absl::InlinedVector<tree::Descent, kWrites> descents(count);
-  for (size_t at = 0; at < count; ++at) {
-    const std::string_view key = read_[at].write.key;
+  for (size_t at = 0; at < count_; ++at) {
+    const std::string_view key = positions[at].key;
     // A hint alone cannot be loaded, since its leaf may have been freed.
-    if (hinted[at] != nullptr && hinted[at]->is_leaf()) {
-      descents[at] = {&nodes_, hinted[at]->id(), key};
-    } else if (const OwnedBranch* owned = group_.owned_branches().find_served(key)) {
-      descents[at] = {&nodes_, owned->branch.root, key};
+    if (branches[at] == nullptr || branches[at]->sealed_for) {
+      descents_[at] = {};
+    } else if (hinted[at] != nullptr && hinted[at]->is_leaf()) {
+      descents_[at] = {&nodes_, hinted[at]->id(), key};
+    } else {
+      descents_[at] = {&nodes_, branches[at]->branch.root, key};
     }
   }
-  tree::locate(descents);
-  for (size_t at = 0; at < count; ++at) {
-    const tree::Place& place = descents[at].place;
-    if (place.leaf == nullptr) continue;
-    Read& read = read_[at];
-    read.write.leaf_hint = place.leaf->id();
-    read.write.index_hint = place.index;
-    if (will_change(read.write, place)) read.changing[0] = memory_of(*place.leaf);
+  tree::locate(std::span(descents_).first(count_));
+  for (size_t at = 0; at < count_; ++at) {
+    const tree::Place& place = descents_[at].place;
+    Read& read = reads[at];
+    read.foresight.owned = branches[at];
+    read.foresight.row = {};
+    if (place.leaf == nullptr || !is_in_its_leaf(read.write.key, place)) continue;
+    read.foresight.row = hint_of(place);
+    read.foresight.has_row = place.leaf->key_is(place.index, read.write.key);
+    if (will_change(read.write, read.foresight.has_row)) read.changing[0] = memory_of(*place.leaf);
   }
 }
 
 void Lookahead::find_records() {
-  if (std::ranges::none_of(read_, &LoggedWrite::has_caller_id, &Read::write)) return;
   const NodeId root = group_.request_id_table().open_root();
-  absl::InlinedVector<tree::Descent, kWrites> descents(read_.size());
-  for (size_t at = 0; at < read_.size(); ++at) {
+  for (size_t at = 0; at < count_; ++at) {
+    descents_[at] = {};
     if (!read_[at].write.has_caller_id()) continue;
-    set_record_key(read_[at].write, record_keys_[at]);
-    descents[at] = {&nodes_, root, record_keys_[at]};
+    std::string& key = read_[at].foresight.record_key;
+    set_record_key(read_[at].write, key);
+    descents_[at] = {&nodes_, root, key};
   }
-  tree::locate(descents);
-  for (size_t at = 0; at < read_.size(); ++at) {
-    const tree::Place& place = descents[at].place;
+  tree::locate(std::span(descents_).first(count_));
+  for (size_t at = 0; at < count_; ++at) {
+    const tree::Place& place = descents_[at].place;
+    Foresight& foresight = read_[at].foresight;
+    foresight.record_root = place.leaf != nullptr ? root : kNoNode;
     if (place.leaf == nullptr) continue;
-    read_[at].write.record_hint = {root, place.leaf->id(), place.index};
+    foresight.record = hint_of(place);
+    foresight.is_unrecorded = shows_no_record(foresight.record_key, place);
     read_[at].changing[1] = memory_of(*place.leaf);
   }
 }

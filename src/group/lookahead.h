@@ -4,18 +4,16 @@
 // By the time that a write is applied, its leaf and the place of its retry record have left the
 // processor's cache. Met one after another, those misses cost several times as much as the write's
 // own work. So the places of several writes are sought together (tree/locate.h), which also
-// overlaps the loads of leaves that are not in memory. Only hints are kept from that search, and
-// each is checked when it is used, so it has no bearing on any result.
+// overlaps the loads of leaves that are not in memory. What is kept from that search has no bearing
+// on any result (foresight.h).
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <array>
-#include <string>
 
+#include "group/foresight.h"
 #include "group/group.h"
 #include "group/logged_write.h"
-#include "tree/branch.h"
+#include "tree/locate.h"
 
 namespace roamtree::group {
 
@@ -31,9 +29,10 @@ class Lookahead {
   size_t position() const { return read_[next_ - 1].end; }
 
  private:
-  static constexpr size_t kWrites = 16;
+  static constexpr size_t kWrites = tree::kMostDescents;
   struct Read {
     LoggedWrite write;
+    Foresight foresight;
     size_t end = 0;
     // The bytes of the leaves that the write seems to change: its row's, and its record's. They are
     // never read, since an earlier write may free them.
@@ -47,9 +46,10 @@ class Lookahead {
   tree::NodeSource& nodes_;
   const Group& group_;
   BatchReader* batch_ = nullptr;
-  absl::InlinedVector<Read, kWrites> read_;
+  std::array<Read, kWrites> read_;
+  std::array<tree::Descent, kWrites> descents_;
+  size_t count_ = 0;
   size_t next_ = 0;
-  std::array<std::string, kWrites> record_keys_;
 };
 
 }  // namespace roamtree::group

@@ -46,6 +46,8 @@ class OwnedBranches {
   // The branch that covers `at`, or null. The pointer is valid until the next change.
   const OwnedBranch* find(Position at) const;
   OwnedBranch* find(Position at);
+  // For a branch that has been found here already, or null.
+  OwnedBranch* find(const OwnedBranch* found) { return const_cast<OwnedBranch*>(found); }
   // The same for up to tree::kMostDescents positions at once.
   void find_all(std::span<const Position> positions, const OwnedBranch** found) const;
   // The branch that holds the key, unless that is sealed.

@@ -46,8 +46,8 @@ bool perform(const LoggedWrite& write, uint64_t now_ms, FeatureLevel level, tree
     return true;
   }
 
-  tree::Splice change{.index = target.leaf.lower_bound(write.key, write.index_hint)};
-  std::optional<tree::Row> row = target.leaf.row_at(change.index, write.key);
+  tree::Splice change{.index = target.index};
+  std::optional<tree::Row> row = target.row;
   change.removes = row.has_value();
   const bool has_expired = row && tree::has_expired(row->expiry, now_ms);
   if (has_expired) {

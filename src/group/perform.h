@@ -12,10 +12,16 @@ namespace roamtree::group {
 // Whether the result of a write that finds this row holds the row's value.
 bool returns_value(const LoggedWrite& write, const std::optional<tree::Row>& row);
 
-// The branch and the leaf that hold a write's key.
+// The branch and the leaf that hold a write's key, and its place there.
 struct Target {
+  Target(const tree::Branch& its_branch, const tree::Node& its_leaf)
+      : branch(its_branch), leaf(its_leaf) {}
+
   const tree::Branch& branch;
   const tree::Node& leaf;
+  size_t index = 0;
+  // The row with that key, though it may have expired.
+  std::optional<tree::Row> row;
   // What the branch has become, unless the write has changed no more than the leaf, in place.
   std::optional<tree::Branch> changed;
 };

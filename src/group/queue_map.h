@@ -37,8 +37,9 @@ class QueueMap {
   // Returns the new value, or null if the key has one already.
   template <typename... Arguments>
   const Value* add(const Key& key, const Arguments&... arguments) {
-    if (find(key) != nullptr) return nullptr;
-    if (!is_after_queue(key)) return &strays_.try_emplace(key, arguments...).first->second;
+    const bool is_in_order = is_after_queue(key);
+    if ((!is_in_order || !strays_.empty()) && find(key) != nullptr) return nullptr;
+    if (!is_in_order) return &strays_.try_emplace(key, arguments...).first->second;
     return &items_.emplace_back(std::piecewise_construct, std::tie(key), std::tie(arguments...))
                 .second;
   }
@@ -83,7 +84,7 @@ class QueueMap {
 
  private:
   using Item = std::pair<Key, Value>;
-  static constexpr size_t kSpareItems = 2;
+  static constexpr size_t kSpareItems = 8;
 
   std::span<const Item> queue() const { return std::span(items_).subspan(front_); }
   bool is_after_queue(const Key& key) const { return queue().empty() || items_.back().first < key; }

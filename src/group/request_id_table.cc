@@ -18,21 +18,20 @@ namespace {
 constexpr size_t kFingerprintBytes = sizeof(uint64_t);
 constexpr size_t kCallerIdBytes = 16;
 
-// A zero byte becomes 0 1, so that 0 0 can end the key and the order of keys is kept.
-void set_escaped(std::string_view key, std::string& bytes) {
-  bytes.resize(2 * key.size());
-  char* next = bytes.data();
+// A zero byte becomes 0 1, so that 0 0 can end the key and the order of keys is kept. This may
+// write to twice the key's size.
+char* put_escaped(char* to, std::string_view key) {
   for (const char byte : key) {
-    next[0] = byte;
-    next[1] = '\1';
-    next += byte == '\0' ? 2 : 1;
+    to[0] = byte;
+    to[1] = '\1';
+    to += byte == '\0' ? 2 : 1;
   }
-  bytes.resize(next - bytes.data());
+  return to;
 }
 
 std::string escaped(std::string_view key) {
-  std::string bytes;
-  set_escaped(key, bytes);
+  std::string bytes(2 * key.size(), '\0');
+  bytes.resize(put_escaped(bytes.data(), key) - bytes.data());
   return bytes;
 }
 
@@ -62,8 +61,9 @@ std::string row_key(std::string_view key, std::string_view caller_id) {
 }
 
 void set_row_key(std::string_view key, std::string_view caller_id, std::string& row_key) {
-  set_escaped(key, row_key);
-  row_key.append(2, '\0').append(caller_id);
+  row_key.resize(2 * key.size() + sizeof(uint16_t) + caller_id.size());
+  char* const end_of_key = tree::put_fixed<uint16_t>(put_escaped(row_key.data(), key), 0);
+  row_key.resize(tree::put_bytes(end_of_key, caller_id) - row_key.data());
 }
 
 std::string further_row_key(std::string row_key, size_t number) {

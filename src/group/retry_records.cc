@@ -4,8 +4,8 @@
 #include "base/probes.h"
 #include "base/uuid.h"
 #include "group/fingerprint.h"
+#include "group/foresight.h"
 #include "group/owned_branches.h"
-#include "group/perform.h"
 #include "group/request_id_table.h"
 
 namespace roamtree::group {
@@ -39,6 +39,18 @@ void make_key_of_cancellation(const LoggedWrite& write, std::string& row_key) {
 void set_record_key(const LoggedWrite& write, std::string& row_key) {
   request_id_table::set_row_key(write.key, write.caller_id, row_key);
   if (write.kind == pb::Write::CANCEL) make_key_of_cancellation(write, row_key);
+}
+
+// The keys of a record and of its cancellations differ only in their last bytes. If neither of its
+// neighbours begins as they do, there are none between those.
+bool shows_no_record(std::string_view row_key, const tree::Place& place) {
+  const tree::Node& leaf = *place.leaf;
+  const size_t shared = leaf.prefix().size();
+  const size_t stem = row_key.size() - sizeof LoggedWrite::nonce;
+  if (place.index == 0 || place.index == leaf.count() || shared >= stem) return false;
+  const std::string_view start = row_key.substr(shared, stem - shared);
+  return !tree::begins_with(leaf.entry_at(place.index - 1).suffix, start) &&
+         !tree::begins_with(leaf.entry_at(place.index).suffix, start);
 }
 
 uint64_t request_date_ms(const LoggedWrite& write) {
@@ -96,11 +108,12 @@ RetryRecords::Lookup RetryRecords::find(tree::NodeSource& nodes, const LoggedWri
     return Lookup::kFound;
   }
 
+  if (table_.is_known_to_lack(nodes, write.foresight)) return Lookup::kAbsent;
   auto& keys = sought_keys_;
   set_record_key(write, keys[0]);
   keys[1] = keys[0];
   if (write.kind != pb::Write::CANCEL) make_key_of_cancellation(write, keys[1]);
-  const std::optional<IdGenerations::Found> row = table_.find_first(nodes, keys, write.record_hint);
+  const std::optional<IdGenerations::Found> row = table_.find_first(nodes, keys, write.foresight);
   if (!row) return Lookup::kNodeMissing;
   if (row->key != 0) return row->key == keys.size() ? Lookup::kAbsent : Lookup::kCancelled;
   RT_REACHED("home: a caller's ID was retried");
@@ -171,13 +184,6 @@ RetryRecords::Claim RetryRecords::claim_of(const LoggedWrite& write) const {
   return claim;
 }
 
-bool RetryRecords::has_room_for(const LoggedWrite& write, const tree::Node& leaf) const {
-  // The largest value nearly always fits, and then the leaf need not be searched.
-  if (has_room_for(write, kMaxValueBytes)) return true;
-  const std::optional<tree::Row> row = leaf.find(write.key);
-  return has_room_for(write, returns_value(write, row) ? row->value.size() : 0);
-}
-
 bool RetryRecords::has_room_for(const LoggedWrite& write, uint64_t value_bytes) const {
   if (!is_bounded()) return true;
   if (write.kind == pb::Write::CANCEL) {
@@ -206,13 +212,16 @@ bool RetryRecords::record(tree::Edit& edit, const LoggedWrite& write, const pb::
   const uint64_t expiry_ms = request_date_ms(write) + config_.retention_ms();
   request_id_table::set_row_values(write, level_, result, row_values_);
   row_keys_.resize(row_values_.size());
-  set_record_key(write, row_keys_[0]);
+  if (write.foresight == nullptr) set_record_key(write, row_keys_[0]);
+  const std::string& first_key =
+      write.foresight != nullptr ? write.foresight->record_key : row_keys_[0];
   absl::InlinedVector<tree::Row, 1> rows;
   for (size_t row = 0; row < row_values_.size(); row++) {
-    if (row != 0) row_keys_[row] = request_id_table::further_row_key(row_keys_[0], row);
-    rows.push_back({row_keys_[row], row_values_[row], expiry_ms});
+    if (row != 0) row_keys_[row] = request_id_table::further_row_key(first_key, row);
+    rows.push_back(
+        {row == 0 ? std::string_view(first_key) : row_keys_[row], row_values_[row], expiry_ms});
   }
-  return table_.add(edit, rows, level_, now_ms, write.record_hint);
+  return table_.add(edit, rows, level_, now_ms, write.foresight);
 }
 
 uint64_t RetryRecords::pages_in_slice(uint64_t pages_of_rows) const {

@@ -71,6 +71,7 @@
 #include "group/sessions.h"
 #include "proto/group.pb.h"
 #include "tree/edit.h"
+#include "tree/locate.h"
 
 namespace roamtree::group {
 
@@ -82,6 +83,9 @@ inline constexpr uint64_t kUsualRequestIdTableBytes = uint64_t{2} << 30;
 uint64_t request_date_ms(const LoggedWrite& write);
 // For a write with a caller's ID: the key of its record in the request ID table.
 void set_record_key(const LoggedWrite& write, std::string& row_key);
+// Whether it is plain from that key's place in a generation that this holds neither the write's
+// record nor its cancellation.
+bool shows_no_record(std::string_view row_key, const tree::Place& place);
 
 // How many bytes one kind of record takes, and how many it may take.
 struct Usage {
@@ -134,9 +138,8 @@ class RetryRecords {
   std::optional<bool> is_cancelled(tree::NodeSource& nodes, const LoggedWrite& write) const;
   // Drops the records that this attempt acknowledges. `record` does so too.
   void acknowledge(const LoggedWrite& write);
-  // Whether this write's record would fit. `leaf` is the leaf that covers its key.
-  bool has_room_for(const LoggedWrite& write, const tree::Node& leaf) const;
-  // The same for a result whose value has this size, which may be up to walk::kMaxArgumentBytes.
+  // Whether this write's record would fit, if its result's value has this size. That may be up to
+  // walk::kMaxArgumentBytes.
   bool has_room_for(const LoggedWrite& write, uint64_t value_bytes) const;
   // `now_ms` is the group's time. The edit must be committed before the next call.
   [[nodiscard]] bool record(tree::Edit& edit, const LoggedWrite& write,

@@ -31,7 +31,7 @@ uint64_t Sessions::Session::bytes() const {
   return kBytesPerSession + written.low.size() + written.high.size() + record_bytes;
 }
 
-bool Sessions::Session::has_record_under(uint64_t sequence) const {
+bool Sessions::Session::finds_record_under(uint64_t sequence) const {
   const Request* first = records.lower_bound({sequence, 0}).first;
   return first != nullptr && first->first == sequence;
 }
@@ -41,7 +41,13 @@ void Sessions::Session::widen(const KeyRange& keys) {
   if (lower_high(written.high, keys.high) == written.high) written.high = keys.high;
 }
 
+void Sessions::Session::widen(std::string_view key) {
+  if (key < written.low) written.low = key;
+  if (!is_below(key, written.high)) written.high.assign(key).push_back('\0');
+}
+
 void Sessions::Session::add(Request request, std::string_view key, const pb::WriteResult& result) {
+  highest_sequence = std::max(highest_sequence, request.first);
   const Record* record = records.add(request, key, result);
   if (record != nullptr) record_bytes += kBytesPerRecord + record->size();
 }
@@ -68,18 +74,18 @@ void Sessions::change(Session& session, Change how) {
   bytes_ += session.bytes();
 }
 
-Sessions::Session* Sessions::look_up(const SessionId& id) const {
-  if (last_.session == nullptr || last_.id != id.session) {
-    const auto found = sessions_.find(id.session);
-    last_.id = id.session;
-    last_.session = found == sessions_.end() ? nullptr : const_cast<Session*>(&found->second);
-  }
-  return last_.session;
+Sessions::Session* Sessions::search(const SessionId& id) const {
+  const auto found = sessions_.find(id.session);
+  last_.id = id.session;
+  return last_.session = found == sessions_.end() ? nullptr : const_cast<Session*>(&found->second);
 }
 
 void Sessions::prefetch(const SessionId& id) const {
   const Session* found = look_up(id);
-  if (found != nullptr) found->records.prefetch();
+  if (found == nullptr) return;
+  found->records.prefetch();
+  __builtin_prefetch(found->written.low.data());
+  __builtin_prefetch(found->written.high.data());
 }
 
 bool Sessions::find(const LoggedWrite& write, pb::WriteResult& result) const {
@@ -118,12 +124,13 @@ void Sessions::acknowledge(const SessionId& id) {
 void Sessions::record(const SessionId& id, uint64_t fingerprint, std::string_view key,
                       const pb::WriteResult& result) {
   Session* known = look_up(id);
-  Session& session = known != nullptr && known->written.contains(key)
-                         ? *known
-                         : find_or_add(id.session, {std::string(key), std::string(key) + '\0'});
+  Session& session =
+      known != nullptr ? *known : find_or_add(id.session, {std::string(key), successor_of(key)});
   change(session, [&] {
-    session.add({id.sequence, fingerprint}, key, result);
-    session.advance(id.acknowledged);
+    session.widen(key);
+    // The queue is then often empty, and its front is used again.
+    if (id.acknowledged > session.acknowledged) session.advance(id.acknowledged);
+    if (id.sequence >= session.acknowledged) session.add({id.sequence, fingerprint}, key, result);
     session.newest_ms = std::max(session.newest_ms, id.created_ms);
   });
 }

@@ -30,7 +30,8 @@ class Sessions {
   // answer any request with their number.
   static constexpr uint64_t kAnyRequest = 0;
 
-  // Has the processor fetch what a write with this ID will touch.
+  // These have the processor fetch what a write with this ID will touch, in two steps.
+  void expect(const SessionId& id) const { sessions_.prefetch(id.session); }
   void prefetch(const SessionId& id) const;
   // Whether the write has a record. If so, this sets `result`.
   bool find(const LoggedWrite& write, pb::WriteResult& result) const;
@@ -89,13 +90,19 @@ class Sessions {
     uint64_t acknowledged = 0;
     uint64_t newest_ms = 0;
     uint64_t record_bytes = 0;
+    // No record has a higher number, so a new write need not look at them.
+    uint64_t highest_sequence = 0;
     // Covers every key that the session has written.
     KeyRange written;
     QueueMap<Request, Record> records;
 
     uint64_t bytes() const;
-    bool has_record_under(uint64_t sequence) const;
+    bool has_record_under(uint64_t sequence) const {
+      return sequence <= highest_sequence && finds_record_under(sequence);
+    }
+    bool finds_record_under(uint64_t sequence) const;
     void widen(const KeyRange& keys);
+    void widen(std::string_view key);
     void add(Request request, std::string_view key, const pb::WriteResult& result);
     void advance(uint64_t mark);
     void forget(const KeyRange& keys);
@@ -116,7 +123,10 @@ class Sessions {
   };
 
   // Null if there is none.
-  Session* look_up(const SessionId& id) const;
+  Session* look_up(const SessionId& id) const {
+    return last_.session != nullptr && last_.id == id.session ? last_.session : search(id);
+  }
+  Session* search(const SessionId& id) const;
   // Every change to a session goes through here, so that `bytes_` stays right.
   template <typename Change>
   void change(Session& session, Change how);

@@ -6,6 +6,7 @@
 #include "base/probes.h"
 #include "base/serialize.h"
 #include "base/uuid.h"
+#include "group/foresight.h"
 #include "group/observed_effects.h"
 #include "group/perform.h"
 #include "group/unfinished_restores.h"
@@ -49,6 +50,20 @@ VisitPlan plan_of(const LoggedWrite& claim, const pb::Decision::Run& run) {
           .ttl_ms = travel->ttl_ms()};
 }
 
+void find_row(const LoggedWrite& write, Target& target) {
+  const Foresight* seen = write.foresight;
+  const tree::Node& leaf = target.leaf;
+  if (seen == nullptr || !seen->row.is_exact_in(leaf)) {
+    target.index = leaf.lower_bound(write.key, seen != nullptr ? seen->row.index : SIZE_MAX);
+    target.row = leaf.row_at(target.index, write.key);
+    return;
+  }
+  target.index = seen->row.index;
+  if (!seen->has_row) return;
+  const tree::Node::Entry entry = leaf.entry_at(target.index);
+  target.row = {write.key, entry.value, entry.expiry, entry.origin};
+}
+
 // No later restore could stop its writes, as it does those of a fenced one (restore_fences.h).
 bool begins_unfenced_restore(const LoggedWrite& write) {
   if (write.kind != pb::Write::BAR_DATES || write.fence != 0) return false;
@@ -69,7 +84,8 @@ KeyRanges keys_named(const LoggedWrite& write, const KeyRange& branch) {
 
 bool WriteApplier::apply(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result) {
   untouched_slices_.note_write(write, time_.now_ms());
-  OwnedBranch* owned = owned_branches_.find(Position{write.key});
+  OwnedBranch* owned = write.foresight != nullptr ? owned_branches_.find(write.foresight->owned)
+                                                  : owned_branches_.find(Position{write.key});
   if (owned == nullptr || owned->sealed_for) {
     RT_REACHED("home: a write admitted before a seal landed after it");
     apply_result.owned = false;
@@ -97,7 +113,10 @@ bool WriteApplier::apply(const LoggedWrite& write, tree::Edit& edit, ApplyResult
     apply_result.status = pb::Reply::LEAF_CHANGED;
     return true;
   }
-  if (!retry_records_.has_room_for(write, *leaf)) {
+  Target target(owned->branch, *leaf);
+  find_row(write, target);
+  const size_t returned_bytes = returns_value(write, target.row) ? target.row->value.size() : 0;
+  if (!retry_records_.has_room_for(write, returned_bytes)) {
     refuse_for_want_of_room(write, apply_result);
     return true;
   }
@@ -108,13 +127,9 @@ bool WriteApplier::apply(const LoggedWrite& write, tree::Edit& edit, ApplyResult
   }
 
   // An edit tells only of the expired rows that it erases, and this one may be overwritten.
-  if (owned->branch.summary.has_expired_rows(time_.now_ms())) {
-    const size_t index = leaf->lower_bound(write.key);
-    const std::optional<tree::Row> row = leaf->row_at(index, write.key);
-    if (row && tree::has_expired(row->expiry, time_.now_ms()))
-      given_ends_.note_expiry(*leaf, index);
+  if (target.row && tree::has_expired(target.row->expiry, time_.now_ms())) {
+    given_ends_.note_expiry(*leaf, target.index);
   }
-  Target target{owned->branch, *leaf};
   if (!perform(write, time_.now_ms(), level_, edit, target, apply_result.result)) return false;
   const int64_t row_change = edit.row_change();
   if (apply_result.result.expiry_ms() != tree::kNoExpiry) {
@@ -449,7 +464,10 @@ void WriteApplier::prefetch(const LoggedWrite& write) const {
 const tree::Node* WriteApplier::leaf_for(const LoggedWrite& write,
                                          const tree::Branch& branch) const {
   const Position at{write.key};
-  const tree::Node* hinted = nodes_.peek(write.leaf_hint);
+  const Foresight* seen = write.foresight;
+  const bool is_seen = seen != nullptr && seen->row.leaf != kNoNode;
+  const tree::Node* hinted = nodes_.peek(is_seen ? seen->row.leaf : write.leaf_hint);
+  if (hinted != nullptr && is_seen && seen->row.is_exact_in(*hinted)) return hinted;
   if (hinted != nullptr && hinted->is_leaf() && hinted->covers(at)) return hinted;
   if (hinted != nullptr) RT_REACHED("home: a write's leaf had split since it was logged");
   return tree::descend(nodes_, branch, at);
