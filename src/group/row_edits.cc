@@ -2,12 +2,42 @@
 
 #include <algorithm>
 
+#include "base/bound.h"
+#include "base/check.h"
+
 namespace roamtree::group {
+namespace {
+
+const Bound kMostRowsErasedSingly{"rows of a take that are erased one by one", 32, /*least=*/0};
+
+}  // namespace
 
 void RowEdits::clear() {
   changes_.clear();
   erasures_.clear();
   copies_.clear();
+}
+
+bool RowEdits::add_rows_of(OwnedBranch& owned, const KeyRange& range, uint64_t now_ms,
+                           tree::NodeSource& nodes) {
+  RT_CHECK(changes_.empty());
+  size_t rows = 0;
+  found_keys_.resize(kMostRowsErasedSingly.value());
+  const auto add_rows = [&](const tree::Node& leaf) {
+    using enum tree::RowChange::Kind;
+    const size_t end = leaf.count_below(range.high);
+    for (size_t index = leaf.lower_bound(range.low); index < end; index++) {
+      if (kMostRowsErasedSingly.is_exceeded_by(++rows)) return;
+      const tree::Node::Entry entry = leaf.entry_at(index);
+      const std::string& key = found_keys_[rows - 1].assign(leaf.prefix()).append(entry.suffix);
+      add(owned, leaf, {tree::has_expired(entry.expiry, now_ms) ? kExpire : kDelete, {.key = key}});
+    }
+  };
+  if (!tree::for_each_leaf(nodes, owned.branch.root, range, add_rows)) return false;
+  if (rows == changes_.size()) return true;
+  changes_.clear();
+  add_range(owned, range, now_ms);
+  return true;
 }
 
 bool RowEdits::stage(tree::Edit& edit, FeatureLevel level) {

@@ -25,6 +25,10 @@ class RowEdits {
   void add_range(OwnedBranch& owned, const KeyRange& range, uint64_t now_ms) {
     erasures_.push_back({&owned, range, now_ms});
   }
+  // The same as the only change. If the range has few rows, they are erased one by one, which
+  // costs a small part of what it takes to cut a range out. False if a leaf is missing.
+  [[nodiscard]] bool add_rows_of(OwnedBranch& owned, const KeyRange& range, uint64_t now_ms,
+                                 tree::NodeSource& nodes);
   // Returns false if a node is missing. The edit must make no other use of these branches.
   [[nodiscard]] bool stage(tree::Edit& edit, FeatureLevel level);
   // Gives the owned branches their new roots. Returns whether any has one.
@@ -56,6 +60,8 @@ class RowEdits {
   // when the edit is committed.
   std::vector<tree::Splice> splices_;
   std::string row_bytes_;
+  // The keys of the rows that `add_rows_of` has found.
+  std::vector<std::string> found_keys_;
 };
 
 }  // namespace roamtree::group

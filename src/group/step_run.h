@@ -49,6 +49,11 @@ class StepRun {
     edits_.add_range(owned, range, now_ms);
   }
 
+  // The same for a take, which changes nothing else. False if a leaf is missing.
+  [[nodiscard]] bool erase_rows(OwnedBranch& owned, const KeyRange& range, uint64_t now_ms) {
+    return edits_.add_rows_of(owned, range, now_ms, nodes_);
+  }
+
   // For a PREPARE: if the steps on keys that are served here pass, the run pins those keys. A
   // second run must give way unless the intent that it replaces still pins all its keys here.
   Verdict prepare(const LoggedWrite& write, uint64_t now_ms);

@@ -103,6 +103,31 @@ TEST_F(VisitTest, AgreesWithASetAndLeavesTheTreeSound) {
   for (const std::string& key : present) EXPECT_EQ(group.get(key), "sold");
 }
 
+// Its range begins in a leaf of other keys, as a queue's does once its first rows have gone.
+TEST_F(VisitTest, ATakeOfOneRowSeldomWritesANode) {
+  constexpr uint32_t kTakes = 200;
+  claim({seats(0, 99)}, 100);
+  for (uint32_t first = 200; first < kSeats; first += 100) claim({seats(first, first + 99)}, 100);
+  pb::Travel travel;
+  travel.mutable_place()->set_key(seat(100));
+  travel.set_count(1);
+  const std::string value = walk::travel_value(travel, "");
+  tree::MemoryNodes& nodes = static_cast<tree::MemoryNodes&>(group.nodes());
+  Group replica(kFirstGroup, nodes, group->save());
+  const std::string key = seat(100);
+  uint32_t in_place = 0;
+  for (uint64_t take = 1; take <= kTakes; take++) {
+    Effect effect;
+    const SessionId id{1, take, take, kStartMs};
+    ASSERT_TRUE(replica.apply(
+        {.key = key, .kind = pb::Write::TAKE, .value = value, .session_id = id}, kStartMs, effect));
+    in_place += effect.changes.written.empty() ? 1 : 0;
+    nodes.commit(effect.changes);
+  }
+  EXPECT_EQ(replica.rows(), 500 - kTakes);
+  EXPECT_GT(in_place, kTakes / 2);
+}
+
 TEST_F(VisitTest, AnEndedHoldIsAbsentAndOnceSeenSoIsGone) {
   claim({seats(0, 3)}, 4, /*ttl_ms=*/10);
   claim({seats(4, 4)}, 1);

@@ -277,7 +277,12 @@ bool WriteApplier::follow(VisitPlan plan, const LoggedWrite& write, tree::Edit& 
     return true;
   }
   for (const KeyRange& range : plan.erased) {
-    step_run_.erase_range(*owned_branches_.find(Position{range.low}), range, time_.now_ms());
+    OwnedBranch& owned = *owned_branches_.find(Position{range.low});
+    if (write.kind != pb::Write::TAKE || level_ < kTakesInPlace) {
+      step_run_.erase_range(owned, range, time_.now_ms());
+    } else if (!step_run_.erase_rows(owned, range, time_.now_ms())) {
+      return false;
+    }
   }
   if (!conclude(write, edit, apply_result)) return false;
   if (write_observer != nullptr && result.done()) report_visit(write, plan, steps);
