@@ -42,7 +42,8 @@ struct BatchReplica {
 };
 
 TEST(Lookahead, ChangesNoResultAndNoNode) {
-  constexpr std::array kKinds{pb::Write::PUT, pb::Write::INSERT, pb::Write::DELETE};
+  constexpr std::array kKinds{pb::Write::PUT, pb::Write::INSERT, pb::Write::DELETE,
+                              pb::Write::CANCEL};
   Random random(1);
   BatchReplica<tree::MemoryNodes> plain;
   BatchReplica<ForgetfulNodes> looking;
@@ -75,6 +76,7 @@ TEST(Lookahead, ChangesNoResultAndNoNode) {
            .value = value,
            .caller_id = id,
            .session_id = {1 + random.below(round + 1), sequence, sequence - 20, kStartMs},
+           .nonce = 1 + random.below(2),
            .leaf_hint = hint},
           batch);
     }

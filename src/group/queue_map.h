@@ -12,6 +12,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.h"
+
 namespace roamtree::group {
 
 template <typename Key, typename Value>
@@ -76,10 +78,8 @@ class QueueMap {
 
   // Has the processor fetch both ends of the queue.
   void prefetch() const {
-    if (queue().empty()) return;
-    __builtin_prefetch(&queue().front());
-    __builtin_prefetch(&queue().back());
-    __builtin_prefetch(&queue().back() + 1);
+    roamtree::prefetch<2 * sizeof(Item)>(items_.data() + front_);
+    roamtree::prefetch<3 * sizeof(Item)>(items_.data() + items_.size() - (items_.empty() ? 0 : 1));
   }
 
  private:

@@ -47,6 +47,7 @@ pb::Continuation inflated(const ArrivedCalls& from, std::string_view bytes, Inst
 void BatchRunner::begin(Instant now) {
   now_ = now;
   parts_.leadership.refresh_clocks(now);
+  parts_.leadership.share_clock_readings(true);
   open_ = parts_.gates.ask_for_batch(now);
   ticket_.reset();
   if (now >= offered_at_ + kLongestOfferPause) reads_to_pass_ = 0;
@@ -95,6 +96,7 @@ bool BatchRunner::run(const BatchedCall& call, tree::Place located) {
 }
 
 void BatchRunner::end() {
+  parts_.leadership.share_clock_readings(false);
   end_provisional_answers();
   parts_.responder.send_flat_answers();
   count_bytes();

@@ -3,6 +3,8 @@
 #include <cstring>
 #include <type_traits>
 
+#include "base/prefetch.h"
+
 namespace roamtree::home {
 namespace {
 
@@ -10,6 +12,8 @@ static_assert(std::is_trivially_copyable_v<ArrivedCalls>);
 
 // A queue keeps this much memory however short it is, so that steady traffic allocates nothing.
 constexpr size_t kKeptQueueBytes = 256 << 10;
+// Two usual writes.
+constexpr size_t kPrefetchedBytes = 512;
 
 }  // namespace
 
@@ -21,6 +25,8 @@ void CallQueue::push(const ArrivedCalls& from, std::string_view call) {
   records_.append(reinterpret_cast<const char*>(&record), sizeof record);
   records_.append(call);
   size_++;
+  // A long queue has left the processor's cache by the time that its memory is used again.
+  prefetch<kPrefetchedBytes>(records_.data() + records_.size());
 }
 
 ArrivedCalls CallQueue::front() const {
@@ -32,6 +38,7 @@ ArrivedCalls CallQueue::front() const {
 
 void CallQueue::pop() {
   oldest_ += kOverheadBytes + front().section.calls.size();
+  prefetch<kPrefetchedBytes>(records_.data() + oldest_);
   size_--;
 }
 

@@ -76,6 +76,7 @@ class Leadership {
   const MemberClocks& clocks() const { return clocks_; }
   void refresh_clocks(Instant now) { clocks_.refresh(now); }
   void reread_clocks() { clocks_.reread(); }
+  void share_clock_readings(bool on) { clocks_.share_readings(on); }
   // The group's time as a command that is logged now will find it. Whatever predicts what a command
   // will do goes by this.
   uint64_t time_ms() const {

@@ -120,7 +120,9 @@ std::optional<uint64_t> MemberClocks::date_for_holds(const Votes& votes, Instant
 
 uint64_t MemberClocks::since_reading_ms() const {
   const int64_t then_ms = reading().own_ms;
-  return clock_.steady().ms - then_ms;
+  if (!shares_readings_) return clock_.steady().ms - then_ms;
+  if (shared_own_ms_ < then_ms) shared_own_ms_ = clock_.steady().ms;
+  return *shared_own_ms_ - then_ms;
 }
 
 std::optional<uint64_t> MemberClocks::hold_start_ms() const {

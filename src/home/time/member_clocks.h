@@ -47,6 +47,12 @@ class MemberClocks {
   }
   // The same, however lately it was done. Call this when an entry has changed the anchors.
   void reread() { reading_.reset(); }
+  // While this is on, the home's own clock is read only once. That is as if the process had been
+  // paused just afterwards, which is safe for calls that had all arrived before.
+  void share_readings(bool on) {
+    shares_readings_ = on;
+    shared_own_ms_.reset();
+  }
 
   // Both are zero unless most members have votes.
   uint64_t attested_ms() const { return reading().attested_ms; }
@@ -112,6 +118,8 @@ class MemberClocks {
   const Instant term_began_at_ = clock_.now();
 
   mutable std::optional<Reading> reading_;
+  bool shares_readings_ = false;
+  mutable std::optional<int64_t> shared_own_ms_;
 };
 
 }  // namespace roamtree::home
