@@ -144,6 +144,7 @@ void Intents::replace_pin(uint64_t intent, pb::Pin pin) {
 }
 
 void Intents::remove_pin(std::string_view key, uint64_t intent) {
+  unpinnings_++;
   remove(exclusive_, {key, intent});
   remove(shared_, {key, intent});
 }
@@ -200,6 +201,7 @@ void Intents::forget(const KeyRange& keys) {
     const auto entries = entries_in(map, keys.low, keys.high);
     map.erase(entries.begin(), entries.end());
   };
+  unpinnings_++;
   forget_in(exclusive_);
   forget_in(shared_);
   forget_in(commits_);

@@ -46,6 +46,8 @@ class Intents final : public tree::KeptRows {
   size_t pin_count() const { return exclusive_.size() + shared_.size(); }
   size_t commit_count() const { return commits_.size(); }
   uint64_t arrivals() const { return arrivals_; }
+  // Rises whenever pins may have gone. That is not replicated either.
+  uint64_t unpinnings() const { return unpinnings_; }
   // Whether new intents and commits may be added. Those that end are never refused.
   bool has_room() const;
 
@@ -114,6 +116,7 @@ class Intents final : public tree::KeptRows {
   // About the memory that they take. The figure is the same on every replica.
   size_t bytes_ = 0;
   uint64_t arrivals_ = 0;
+  uint64_t unpinnings_ = 0;
 };
 
 // Whether a table that has come from another server, for these keys, is safe to import.

@@ -178,6 +178,9 @@ Instant Gates::run_again() {
   AwaitedCounts counts;
   counts[Awaited::kLoads] = parts_.leadership.nodes().loads_completed();
   counts[Awaited::kErasures] = parts_.expirer.finished_leaves();
+  counts[Awaited::kRoomInLog] = parts_.writer.logged().called();
+  counts[Awaited::kAppliedWrites] = parts_.writer.logged().taken();
+  counts[Awaited::kUnpinnings] = parts_.leadership.group().intents().unpinnings();
   const Instant wake = queue(Gate::kRun).wake(counts, std::bind_front(&Gates::run, this));
   if (parts_.responder.rejections() != rejected) parts_.leadership.nodes().note_abandoned_wait();
   return wake;

@@ -54,7 +54,8 @@ size_t most_result_bytes(const pb::Continuation& continuation) {
   size_t values = 0;
   if (write.kind() == pb::Write::TAKE) {
     const auto take = walk::parse_travel(write.kind(), continuation.key(), write.value());
-    values = take ? take->count() : 0;
+    // Any write may return one value, and is not charged for it.
+    values = take ? take->count() - 1 : 0;
   } else if (write.kind() != pb::Write::RESOLVE) {
     for (walk::StepReader steps(walk::steps_of(continuation)); const auto step = steps.next();) {
       if (step->kind == walk::StepKind::kGet) values++;

@@ -48,6 +48,14 @@ class LoggedWrites {
   Entry& latest() { return entries_.back(); }
   // About the memory that the entries take, and that their results may.
   size_t bytes() const { return bytes_; }
+  // How many writes have been taken.
+  uint64_t taken() const { return taken_; }
+  // Writes that find no room form a line. This gives the next place in it.
+  uint64_t join_line() { return last_in_line_ = std::max(last_in_line_, called_) + 1; }
+  // The last place that has been called. Each write that is taken calls one more.
+  uint64_t called() const { return called_; }
+  // For when there is much room, since some in the line may have gone away.
+  void call_whole_line() { called_ = std::max(called_, last_in_line_); }
   // Whether an earlier attempt at the same request is among them. Requests are known by a hash, so
   // once in a very long while this is true of another write, which then waits for nothing.
   bool has_attempt_at(const group::LoggedWrite& write);
@@ -70,6 +78,8 @@ class LoggedWrites {
     forget(entries_.front());
     use(entries_.front());
     entries_.pop_front();
+    taken_++;
+    called_++;
   }
 
  private:
@@ -89,6 +99,9 @@ class LoggedWrites {
 
   std::deque<Entry> entries_;
   size_t bytes_ = 0;
+  uint64_t taken_ = 0;
+  uint64_t called_ = 0;
+  uint64_t last_in_line_ = 0;
   // Nearly every write has a higher sequence number than any of its session here, and so is no
   // retry. A set of all the requests would cost each write two cache misses, so the newest
   // `unlisted_` entries join it only when some write needs to look there.

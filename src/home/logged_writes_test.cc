@@ -37,6 +37,24 @@ void apply_oldest(LoggedWrites& logged) {
   logged.take(logged.all().front().index, [](LoggedWrites::Entry&) {});
 }
 
+TEST(LoggedWrites, CallsOneOfTheLineForEachWriteThatIsApplied) {
+  LoggedWrites logged;
+  for (uint64_t number = 1; number <= 4; number++) {
+    logged.add(replica::LogIndex{1}, write_of(1, number, ""), 0, {});
+  }
+  apply_oldest(logged);
+  const uint64_t first = logged.join_line();
+  const uint64_t second = logged.join_line();
+  const uint64_t third = logged.join_line();
+  EXPECT_LT(logged.called(), first);
+  apply_oldest(logged);
+  EXPECT_GE(logged.called(), first);
+  EXPECT_LT(logged.called(), second);
+  logged.call_whole_line();
+  EXPECT_GE(logged.called(), third);
+  EXPECT_LT(logged.called(), logged.join_line());
+}
+
 TEST(LoggedWrites, KnowsAKeysHoldsUntilTheLastHasBeenApplied) {
   LoggedWrites logged;
   logged.add(replica::LogIndex{1}, {.key = "seat", .ttl_ms = 500, .ttl_from_ms = 1000}, 0, {});

@@ -65,6 +65,7 @@ class Reader {
   const tree::Node* next_leaf(pb::Continuation& continuation, const group::OwnedBranch& owned,
                               const tree::Node& leaf);
   const tree::Node* if_readable(pb::Continuation& continuation, const tree::Node* node);
+  bool waits_for_pins(pb::Continuation& read, const KeyRange& keys);
   bool lookup_waits_for_time(const tree::Node& leaf, const tree::Row& row, uint32_t age_ms);
   // `keys` are those that the scan passes over, if the group has pins.
   bool scan_waits_for_time(const tree::Node& leaf, const KeyRange& keys, uint32_t age_ms);

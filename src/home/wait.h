@@ -17,6 +17,12 @@ enum class Awaited : uint8_t {
   kLoads,
   // The leaves that reads have asked to be cleared of overdue rows (time/awaited_leaves.h).
   kErasures,
+  // The places in the line for room in the log that have been called (logged_writes.h).
+  kRoomInLog,
+  // The writes that this home has logged and applied.
+  kAppliedWrites,
+  // The times that the group has lost pins (group/intents.h).
+  kUnpinnings,
 };
 
 struct Wait {
@@ -29,13 +35,17 @@ struct AwaitedCounts {
   uint64_t& operator[](Awaited what) { return counts[static_cast<size_t>(what)]; }
   bool ends(Wait wait) const { return counts[static_cast<size_t>(wait.what)] >= wait.until; }
   // For the least `until` of each kind among some waits.
-  static AwaitedCounts of_no_waits() { return {{UINT64_MAX, UINT64_MAX, UINT64_MAX}}; }
+  static AwaitedCounts of_no_waits() {
+    AwaitedCounts least;
+    least.counts.fill(UINT64_MAX);
+    return least;
+  }
   void lower_to(Wait wait) { (*this)[wait.what] = std::min((*this)[wait.what], wait.until); }
   bool ends_any(const AwaitedCounts& least) const {
     return !std::ranges::equal(counts, least.counts, std::less());
   }
 
-  std::array<uint64_t, 3> counts{};
+  std::array<uint64_t, static_cast<size_t>(Awaited::kUnpinnings) + 1> counts{};
 };
 
 }  // namespace roamtree::home

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/probes.h"
+#include "sim/atomic_story.h"
 #include "sim/testing.h"
 
 namespace roamtree::sim::flat_home_test {
@@ -143,6 +144,25 @@ TEST(EndedHolds, ThatManyReadsMeetAreErasedInAFewEntriesAndEachReadWaitsOnce) {
   EXPECT_LE(waits.times(), 2 * kLeaves);
   EXPECT_LT(raw(led.last_index()) - entries, kLeaves / 32);
   EXPECT_EQ(cluster.verify(), "");
+}
+
+using PinnedReads = AtomicStory;
+
+TEST_F(PinnedReads, AreRunAgainOnlyWhenAPinHasGone) {
+  Trap& answers = hold_answers_to_prepares();
+  const Pending& write = begin(alice, {S::put("a", "sold"), S::put("m", "sold")});
+  ASSERT_TRUE(cluster.wait_until([&] { return answers.caught() > 0; }));
+  const Reached waits("atomic: a read waited for an intent");
+  const Pending& read = begin_get(bob, "m");
+  ASSERT_TRUE(cluster.wait_until([&] { return waits.times() > 0; }));
+  // Each of these gives the home several turns.
+  for (int other = 0; other < 4; other++) EXPECT_EQ(get("n"), std::nullopt);
+  EXPECT_FALSE(read.has_value());
+  EXPECT_LE(waits.times(), 2);
+
+  answers.release();
+  EXPECT_TRUE(end(write).ok());
+  EXPECT_EQ(end(read).value, "sold");
 }
 
 }  // namespace
