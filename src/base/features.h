@@ -122,6 +122,9 @@ inline constexpr FeatureLevel kFlatCalls{9};
 // A take erases a few rows one by one, and so mostly in place (group/row_edits.h).
 inline constexpr FeatureLevel kTakesInPlace{9};
 
+// A take skips the branches that its client has found empty (client/scouts.h).
+inline constexpr FeatureLevel kScouts{9};
+
 // The request ID table has generations, is changed in place, and may take more of a slice
 // (group/id_generations.h).
 inline constexpr FeatureLevel kIdGenerations{5};

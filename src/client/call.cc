@@ -6,9 +6,11 @@
 
 #include "base/bound.h"
 #include "base/keys.h"
+#include "base/probes.h"
 #include "base/serialize.h"
 #include "client/result_call.h"
 #include "client/row_unpacker.h"
+#include "client/scouts.h"
 #include "client/traces.h"
 #include "tree/rows.h"
 #include "walk/continuation.h"
@@ -150,9 +152,12 @@ class ScanCall final : public Call {
       next = append(*chunk);
       early_.erase(chunk);
     }
+    if (next != Next::kFinish) next = skip_empty_keys(next);
     if (next == Next::kRequest) early_.clear();
     return next;
   }
+
+  Scouts* scouts() override { return &scouts_; }
 
   void finish(Outcome outcome, std::string message) override {
     done_({.outcome = outcome, .rows = std::move(rows_), .message = std::move(message)});
@@ -169,7 +174,26 @@ class ScanCall final : public Call {
     if (limit_ != 0 && rows_.size() == limit_) return Next::kFinish;
     cursor_ = reverse_ ? chunk.low() : chunk.high();
     if (cursor_ == bound_) return Next::kFinish;
+    if (rows_.size() == before) {
+      scouts_.note_empty(1, keys_left(), reverse_);
+    } else {
+      scouts_.note_rows();
+    }
     return chunk.continues() ? Next::kWait : Next::kRequest;
+  }
+
+  KeyRange keys_left() const {
+    return reverse_ ? KeyRange{bound_, cursor_} : KeyRange{cursor_, bound_};
+  }
+
+  Next skip_empty_keys(Next otherwise) {
+    std::optional<std::string> end = scouts_.empty_until({cursor_, reverse_});
+    if (!end) return otherwise;
+    RT_REACHED("client: a scan skipped branches that its scouts had found empty");
+    cursor_ = std::move(*end);
+    if (cursor_ == bound_) return Next::kFinish;
+    scouts_.note_empty(1, keys_left(), reverse_);
+    return Next::kRequest;
   }
 
   Client::Callback done_;
@@ -179,6 +203,7 @@ class ScanCall final : public Call {
   std::string cursor_;
   const std::string bound_;
   std::vector<pb::Chunk> early_;
+  Scouts scouts_;
 };
 
 // A call that makes a series of writes.

@@ -19,6 +19,8 @@
 
 namespace roamtree::client {
 
+class Scouts;
+
 // A call is a series of requests; most have only one.
 class Call {
  public:
@@ -76,6 +78,8 @@ class Call {
   virtual void describe(pb::Continuation& continuation) const = 0;
   // Takes a DONE or NO reply to the present request.
   virtual Next take(pb::Reply& reply) = 0;
+  // Null unless the call may cross empty branches.
+  virtual Scouts* scouts() { return nullptr; }
   // Called just before `finish`, if the value that was found expires.
   virtual void set_ttl(std::chrono::milliseconds /*ttl*/) {}
   virtual void finish(Outcome outcome, std::string message) = 0;

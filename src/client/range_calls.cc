@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/serialize.h"
+#include "client/scouts.h"
 #include "client/travel_call.h"
 #include "client/travel_calls.h"
 #include "tree/rows.h"
@@ -18,6 +19,11 @@ std::string removal_error(std::string_view from, std::string_view to) {
   if (!from.empty() && !to.empty()) return range_error(from, to);
   return fmt::format("The range's {} is empty; give a key, since this call removes rows.",
                      from.empty() ? "start" : "end");
+}
+
+// An upper bound may be open, or longer than any key.
+std::string key_at_or_before(const std::string& bound) {
+  return (bound.empty() ? end_of_keys() : bound).substr(0, kMaxKeyBytes);
 }
 
 // A call that removes rows of a range.
@@ -62,6 +68,18 @@ class TakeCall final : public RangeCall {
   }
 
   bool has_long_answers() const override { return true; }
+  Scouts* scouts() override { return &scouts_; }
+
+  // The take cannot skip by itself: an earlier attempt may still be on its way along the branches,
+  // and both would take rows. So the skip is a visit's result, which every attempt then follows.
+  void describe(pb::Continuation& continuation) const override {
+    RangeCall::describe(continuation);
+    if (const std::optional<std::string> end = scouts_.empty_until({place().key()})) {
+      continuation.mutable_write()->set_next_key(key_at_or_before(*end));
+    } else if (scouts_.are_out()) {
+      continuation.clear_onward();
+    }
+  }
 
   // An empty range is done without being asked about.
   void finish(Outcome outcome, std::string message) override {
@@ -75,6 +93,15 @@ class TakeCall final : public RangeCall {
       result_.rows.push_back({row->key, row->value, expires_at(row->expiry)});
     }
   }
+
+  bool go_to(const pb::Place& next) override {
+    const uint32_t visits = next.visits() - place().visits();
+    if (!RangeCall::go_to(next)) return false;
+    scouts_.note_empty(visits, {place().key(), travel_.bound()}, /*reverse=*/false);
+    return true;
+  }
+
+  Scouts scouts_;
 };
 
 class EraseRangeCall final : public RangeCall {

@@ -6,7 +6,8 @@
 // Each write in it is still applied by itself, in order, and has a result of its own.
 //
 // walk/operation.h says which kinds of write fit. The others are logged singly, as a pb::Command.
-// So are versioned and fenced writes, and all writes in logs from before feature level 2.
+// So are versioned and fenced writes, takes that skip, and all writes in logs from before feature
+// level 2.
 #pragma once
 
 #include <cstdint>
@@ -65,7 +66,7 @@ struct LoggedWrite {
 
   bool has_caller_id() const { return !caller_id.empty(); }
   bool fits_in_batch() const {
-    return traits().fits_in_batch && leaf_version == nullptr && fence == 0;
+    return traits().fits_in_batch && leaf_version == nullptr && fence == 0 && next_key.empty();
   }
   walk::Traits traits() const { return walk::traits_of(kind); }
   KeyRanges keys_touched() const { return walk::keys_touched(kind, key, value); }

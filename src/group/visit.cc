@@ -276,7 +276,13 @@ VisitPlan plan_take(const pb::Travel& travel, const Visited& group) {
     if (!rows.add(*leaf, range, group.now_ms)) break;
     reached = lower_high(leaf->high(), range.high);
   } while (reached != range.high && !kLeavesPerSearch.is_reached_by(++leaves));
-  return rows.empty() ? clear({{range.low, std::string(reached)}}, travel) : rows.plan(range.low);
+  if (!rows.empty()) return rows.plan(range.low);
+  const KeyRange passed{range.low, std::string(reached)};
+  if (is_below(group.empty_until, reached)) return clear({passed}, travel);
+  RT_REACHED("take: branches that scouts had found empty were skipped");
+  VisitPlan plan = clear({{range.low, std::string(group.empty_until)}}, travel);
+  plan.erased = {passed};
+  return plan;
 }
 
 }  // namespace

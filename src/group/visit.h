@@ -30,6 +30,8 @@ struct Visited {
   const OwnedBranches& branches;
   const Intents& intents;
   uint64_t now_ms = 0;
+  // For a take whose client has found no row from its place up to this key. Otherwise empty.
+  std::string_view empty_until;
 };
 
 struct VisitPlan {

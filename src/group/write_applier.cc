@@ -237,7 +237,9 @@ bool WriteApplier::write_steps(const LoggedWrite& write, tree::Edit& edit,
 VisitPlan WriteApplier::plan_visit(const LoggedWrite& write, uint64_t now_ms) const {
   const std::optional<pb::Travel> travel = walk::parse_travel(write.kind, write.key, write.value);
   RT_CHECK(travel.has_value());
-  return group::plan_visit(write.kind, *travel, {nodes_, owned_branches_, intents_, now_ms});
+  const std::string_view empty_until = level_ >= kScouts ? write.next_key : "";
+  return group::plan_visit(write.kind, *travel,
+                           {nodes_, owned_branches_, intents_, now_ms, empty_until});
 }
 
 bool WriteApplier::visit(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result) {
