@@ -25,8 +25,8 @@ std::optional<KeyRange> measure_slice(const Group& group, tree::NodeSource& node
                   std::string(lower_high(range.high, lower_high(*by_rows, *by_records)))};
 }
 
-std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& nodes,
-                                      const KeyRange& range) {
+std::optional<PackedSlice> pack_contents(const Group& group, tree::NodeSource& nodes,
+                                         const KeyRange& range) {
   const OwnedBranch& owned = *group.owned_branches().find(Position{range.low});
   PackedSlice packed;
   pb::Slice& slice = packed.slice;
@@ -36,6 +36,18 @@ std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& node
   if (!rows || !has_records) return std::nullopt;
 
   packed.rows = *rows;
+  pb::IntentTable intents;
+  group.intents().export_to(intents, range);
+  if (intents.ByteSizeLong() != 0) *slice.mutable_intents() = std::move(intents);
+  return packed;
+}
+
+std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& nodes,
+                                      const KeyRange& range) {
+  std::optional<PackedSlice> packed = pack_contents(group, nodes, range);
+  if (!packed) return std::nullopt;
+  const OwnedBranch& owned = *group.owned_branches().find(Position{range.low});
+  pb::Slice& slice = packed->slice;
   slice.set_low(range.low);
   slice.set_high(range.high);
   slice.set_epoch(owned.epoch + 1);
@@ -52,9 +64,6 @@ std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& node
   group.sessions().export_to(*slice.mutable_sessions(), range);
   group.stream().export_to(slice);
   group.fences().export_to(slice, range);
-  pb::IntentTable intents;
-  group.intents().export_to(intents, range);
-  if (intents.ByteSizeLong() != 0) *slice.mutable_intents() = std::move(intents);
   return packed;
 }
 

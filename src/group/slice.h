@@ -23,6 +23,10 @@ struct PackedSlice {
 // Fills in everything but the move's number. The range must lie within one owned branch.
 std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& nodes,
                                       const KeyRange& range);
+// Only its rows, their records of callers' IDs and their pins, which is enough to load its nodes
+// and for `has_holds`. With many clients, the sessions take far longer to pack than these.
+std::optional<PackedSlice> pack_contents(const Group& group, tree::NodeSource& nodes,
+                                         const KeyRange& range);
 
 // A slice that holds all the group's retry records, and nothing else.
 std::optional<pb::Slice> pack_retry_records(const Group& group, tree::NodeSource& nodes);
