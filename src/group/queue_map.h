@@ -12,6 +12,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.h"
+
 namespace roamtree::group {
 
 template <typename Key, typename Value>
@@ -37,8 +39,9 @@ class QueueMap {
   // Returns the new value, or null if the key has one already.
   template <typename... Arguments>
   const Value* add(const Key& key, const Arguments&... arguments) {
-    if (find(key) != nullptr) return nullptr;
-    if (!is_after_queue(key)) return &strays_.try_emplace(key, arguments...).first->second;
+    const bool is_in_order = is_after_queue(key);
+    if ((!is_in_order || !strays_.empty()) && find(key) != nullptr) return nullptr;
+    if (!is_in_order) return &strays_.try_emplace(key, arguments...).first->second;
     return &items_.emplace_back(std::piecewise_construct, std::tie(key), std::tie(arguments...))
                 .second;
   }
@@ -75,15 +78,13 @@ class QueueMap {
 
   // Has the processor fetch both ends of the queue.
   void prefetch() const {
-    if (queue().empty()) return;
-    __builtin_prefetch(&queue().front());
-    __builtin_prefetch(&queue().back());
-    __builtin_prefetch(&queue().back() + 1);
+    roamtree::prefetch<2 * sizeof(Item)>(items_.data() + front_);
+    roamtree::prefetch<3 * sizeof(Item)>(items_.data() + items_.size() - (items_.empty() ? 0 : 1));
   }
 
  private:
   using Item = std::pair<Key, Value>;
-  static constexpr size_t kSpareItems = 2;
+  static constexpr size_t kSpareItems = 8;
 
   std::span<const Item> queue() const { return std::span(items_).subspan(front_); }
   bool is_after_queue(const Key& key) const { return queue().empty() || items_.back().first < key; }
