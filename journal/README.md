@@ -97,12 +97,15 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [gathered-leaders](gathered-leaders.md) | One leader for each set of members, on the machine that loses least time |
 | [slow-relays](slow-relays.md) | Clients leave a slow relay within two seconds |
 | [flat-client](flat-client.md) | A call is a slot at its client, and becomes an object in place |
+| [flat-waiting](flat-waiting.md) | Calls wait flat, and an overload is judged by how long they have waited |
 | [sending-thread](sending-thread.md) | A second thread writes a busy server's packets |
 | [cost-of-a-turn](cost-of-a-turn.md) | The waits of a relayed call, links that take turns, and spinning |
 | [takeovers](takeovers.md) | Followers replace a silent leader within its lease |
-| [growing-queues](growing-queues.md) | An overload is a queue that has grown for three seconds |
 | [cold-clients](cold-clients.md) | Routes in linear time, which did not mend the cold start |
 | [moves-on-noise](moves-on-noise.md) | Only load that lasts, and does not shrink, moves a range |
+| [rare-moves](rare-moves.md) | Keys are dealt out only once, and near capacity only a server that is much fuller than most gives any away |
+| [starved-leaders](starved-leaders.md) | Leaders leave a machine whose host takes 30% of its time |
+| [every-server-relays](every-server-relays.md) | In a small cluster all servers relay and lead, and under load the gap grows before the relays do |
 | [waiting-in-the-price](waiting-in-the-price.md) | Fixed prices for mirrors, and checks that overlap |
 | [unlogged-losers](unlogged-losers.md) | A losing write needs no log entry |
 | [late-seconds](late-seconds.md) | What stalled loops and commits, and what a write still costs |
@@ -133,6 +136,8 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [thousand-servers](thousand-servers.md) | What grows with the cluster |
 | [gates](gates.md) | One ordered list of all that a call may wait for at its home |
 | [flat-home](flat-home.md) | A home runs a packet's calls as one batch, and what each step gained |
+| [applying-a-batch](applying-a-batch.md) | A replica looks up a batch's writes once, a take erases in place, and why request IDs still make slices small |
+| [scouts](scouts.md) | A scan or a take that meets empty branches has those ahead looked at all at once |
 | [sampled-trace](sampled-trace.md) | A sample of calls is traced through client, relay and home, and no clocks need agree |
 | [waking-reads](waking-reads.md) | Reads sleep until their leaf has been erased or loaded |
 | [bulk-yields](bulk-yields.md) | A load or a dump yields to others' short calls |

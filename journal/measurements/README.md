@@ -6,6 +6,7 @@
 |---|---|
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, beside the limit: its phases, its tails, and what the machines were doing |
 | [fleet-with-flat-calls](fleet-with-flat-calls.md) | The same with flat calls, and why the fleet still collapsed |
+| [convoys-on-one-machine](convoys-on-one-machine.md) | Relays that ask their clients for calls, beside longer gaps |
 | [few-links-on-fleets](few-links-on-fleets.md) | What 100 machines made of those two |
 | [bad-seconds-on-fleets](bad-seconds-on-fleets.md) | Traced calls, faults at the peak, and the figures of 0.7.0 |
 | [cost-of-interfaces](cost-of-interfaces.md) | Every operation through C++, C, Python, the gateway and the command |
@@ -36,6 +37,7 @@
 | [attempts-to-break-quick-answers](attempts-to-break-quick-answers.md) | A review of witnesses, unlogged losers and repeated calls, and runs under faults |
 | [attempts-to-break-the-stream](attempts-to-break-the-stream.md) | A late feeder overwrote a standby, and is now fenced off |
 | [attempts-to-break-0.7.0](attempts-to-break-0.7.0.md) | Retiring, holes, takeovers, five replicas and time: one early end |
+| [outside-check-of-0.10.0](outside-check-of-0.10.0.md) | Six runs with an upgrade from 0.8.0, and why the check can now exit with 0 |
 | [outside-check-of-flat-calls](outside-check-of-flat-calls.md) | A refused write could leave on a later link; eight runs of the new path |
 | [outside-check-of-0.9.0](outside-check-of-0.9.0.md) | Single runs with cold data and an upgrade from 0.8.0, and why the check could not pass after a rescue |
 | [outside-check-of-0.8.0](outside-check-of-0.8.0.md) | Stricter judges, with given-up writes, lying clocks and interrupted restores |

@@ -85,6 +85,14 @@ TEST_F(LoadMeterTest, CountsTimeThatOperationsDoNotExplainOnlyWhenNoneIsLeft) {
   EXPECT_GT(meter.describe().load(), 0.95);
 }
 
+TEST_F(LoadMeterTest, SeesASurgeInAServerThatMostlyFollowsAndRelays) {
+  signal.busy = 0.9F;
+  serve(5s, 1);
+  EXPECT_FALSE(meter.last_round().is_surge);
+  serve(100ms, 20, 3);
+  EXPECT_TRUE(meter.last_round().is_surge);
+}
+
 TEST_F(LoadMeterTest, CountsTimeThatTheHostTakes) {
   planner_advice.mutable_own()->set_unusual_theft(0.3F);
   serve(3s, 20);
@@ -98,8 +106,8 @@ TEST_F(LoadMeterTest, SamplesPeriodicTrafficEvenlyAndWithinItsBound) {
 }
 
 TEST_F(LoadMeterTest, IgnoresAStallButNotAMachineThatStaysSlowerThanTheRest) {
-  signal.late = 20ms;
-  serve(100ms, 20);
+  signal.late = 100ms;
+  serve(400ms, 20);
   signal.late = {};
   serve(400ms, 20);
   EXPECT_LT(load(), 0.6);

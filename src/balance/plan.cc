@@ -15,7 +15,7 @@ using End = Move::End;
 
 // The loads up to which a plan may fill its targets, as shares of their slack. So nothing is moved
 // when all servers are beyond the last.
-constexpr std::array kLevels{0.0F, 0.2F, 0.4F, 0.6F};
+constexpr std::array kLevels{0.0F, 0.2F, 0.4F, 0.6F, 0.8F};
 // A server that has used this share of its slack is saturated, and its price rises no further.
 constexpr float kSaturated = 0.85F;
 // Time that a move adds counts this many times. So a move and its reverse never both seem to save
@@ -32,6 +32,11 @@ constexpr float kPauseSeconds = 1;
 constexpr float kUndoSeconds = 10;
 // A smaller share of a server's work is lost in the noise of its sample.
 constexpr float kLeastShare = 1.0F / 64;
+// Less room than this may be only a lull, and would be filled with crumbs.
+constexpr float kLeastRoom = 0.05F;
+// A server that is short of time gives keys away only once it has this share of the usual server's
+// spare time, or less. Near capacity, evening out smaller differences would never end.
+constexpr float kTellingShareOfSpare = 0.5F;
 // A plan that leaves every target some room is preferred if it saves this share of what the best
 // does.
 constexpr float kNearlyAsGood = 0.95F;
@@ -239,8 +244,9 @@ const Server* cheapest_of(std::span<const Server* const> servers, const Outcome&
   float least_price = 0;
   const float saving = outcome.saving(settings);
   for (const Server* server : servers) {
-    const float work = std::min(wanted, outcome.room_in(*server, level));
-    if (work <= 0) continue;
+    const float room = outcome.room_in(*server, level);
+    const float work = std::min(wanted, room);
+    if (work <= 0 || room < kLeastRoom) continue;
     Outcome filled = outcome;
     filled.add(server->id, work);
     const float price = (saving - filled.saving(settings)) / work;
@@ -330,12 +336,17 @@ const Server& Situation::server(PeerId id) const {
 
 std::vector<Move> spread(const Situation& situation, const PlanSettings& settings) {
   if (settings.comfortable_load >= 1) return {};
+  const float load = situation.self().load;
+  if (load > settings.comfortable_load && load < 1 &&
+      1 - load > kTellingShareOfSpare * (1 - situation.typical.load)) {
+    return {};
+  }
   const Cutter cutter(situation);
   std::vector<Move> best;
   float best_saving = kNegligibleWork;
   float best_level = 0;
   const auto consider = [&](float level, float kept) {
-    if (kept >= situation.self().load) return;
+    if (kept >= load) return;
     std::vector<Move> moves = fill(situation, settings, cutter, level, kept);
     const float saving = saving_of(moves, situation, settings);
     if (saving <= best_saving) return;
