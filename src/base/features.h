@@ -31,7 +31,7 @@ inline constexpr FeatureLevel kFirstFeatureLevel{0};
 inline constexpr FeatureLevel kOldestFeatureLevel{7};
 inline constexpr char kOldestRelease[] = "0.8.0";
 // The newest that this program knows.
-inline constexpr FeatureLevel kNewestFeatureLevel{9};
+inline constexpr FeatureLevel kNewestFeatureLevel{10};
 
 // The format number for files that programs below `level` must refuse. A program refuses any format
 // number above its own.
@@ -124,6 +124,9 @@ inline constexpr FeatureLevel kTakesInPlace{9};
 
 // A take skips the branches that its client has found empty (client/scouts.h).
 inline constexpr FeatureLevel kScouts{9};
+
+// A step may keep its key's expiry time, or expect one (roamtree/steps.h).
+inline constexpr FeatureLevel kExpirySteps{10};
 
 // The request ID table has generations, is changed in place, and may take more of a slice
 // (group/id_generations.h).

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/prefixes.h"
+#include "gateway/batch.h"
 #include "gateway/resp.h"
 
 namespace roamtree::gateway {
@@ -15,6 +16,8 @@ namespace {
 // Enough to have kMaxRows in flight. Further commands wait in the socket, which slows their sender.
 constexpr size_t kMaxJobs = kMaxRows;
 constexpr size_t kMaxBytes = 1 << 20;
+// A pipeline whose conditions mostly fail then takes at most a quarter more writes for its batches.
+constexpr size_t kJobsAfterFailedBatch = 8;
 
 const Result* find(std::span<const Result> results, Outcome outcome) {
   const auto found = std::ranges::find(results, outcome, &Result::outcome);
@@ -28,15 +31,26 @@ std::string reply_to(const Job& job, std::span<const Result> results) {
   }
   const Result* bad = find(results, Outcome::kBadInput);
   const Result* failed = bad != nullptr ? bad : find(results, Outcome::kRefused);
-  if (failed == nullptr) return job.render(results);
+  if (failed == nullptr || (job.renders_bad_steps && failed->failed_step != 0)) {
+    return job.render(results);
+  }
   if (job.is_write() && find(results, Outcome::kDone) != nullptr) {
     return reply::error("PARTIAL Only some of the keys were removed. " + failed->message);
   }
   if (bad == nullptr) return reply::error("REFUSED " + failed->message);
   if (Prefixes::is_refusal(bad->message)) return reply::error("NOPERM " + bad->message);
-  // Redis has no request IDs, and would have run any other command that gets this far.
-  const bool has_id = job.calls.front().write.request_id.has_value();
-  return reply::error((has_id ? "ERR " : "UNSUPPORTED ") + bad->message);
+  return reply::error((job.is_own ? "ERR " : "UNSUPPORTED ") + bad->message);
+}
+
+// They overlap only where they are equal.
+void append_ranges(const Call& call, std::vector<KeyRange>& ranges) {
+  const std::optional<KeyRange> range = call.range();
+  for (const auto keys : {call.written_keys(), call.read_keys()}) {
+    for (const std::string& key : keys) {
+      if (!range || !range->contains(key)) ranges.push_back({key, successor_of(key)});
+    }
+  }
+  if (range) ranges.push_back(*range);
 }
 
 }  // namespace
@@ -45,9 +59,8 @@ void Pipeline::add(Job job, size_t bytes) {
   RT_CHECK(!in_doubt_ && !broken_off_);
   Entry entry{.bytes = bytes + job.reply.size(), .is_finished = job.calls.empty()};
   for (const Call& call : job.calls) {
-    entry.rows += call.kind == Call::Kind::kScan ? call.scan.limit : 1;
-    if (job.runs_alone) continue;
-    if (std::optional<KeyRange> range = call.range()) entry.ranges.push_back(std::move(*range));
+    entry.rows += call.rows();
+    if (!job.runs_alone) append_ranges(call, entry.ranges);
   }
   entry.rows = std::min(entry.rows, kMaxRows);
   entry.job = std::move(job);
@@ -61,7 +74,7 @@ std::vector<std::string> Pipeline::keys_to_write() const {
   std::vector<std::string> keys;
   for (const Entry& entry : entries_ | std::views::drop(started_)) {
     for (const Call& call : entry.job.calls) {
-      if (call.is_write()) keys.push_back(call.key);
+      keys.insert(keys.end(), call.written_keys().begin(), call.written_keys().end());
     }
   }
   return keys;
@@ -76,12 +89,12 @@ void Pipeline::start_ready(const StartCall& start) {
     one_runs_alone_ = entry.job.runs_alone;
     rows_ += entry.rows;
     entry.budget_rows = entry.is_awaited && budget_.is_spent() ? 0 : entry.rows;
-    budget_.used += entry.budget_rows;
+    budget_.take(entry.budget_rows);
     for (const KeyRange& range : entry.ranges) busy_.emplace(range.low, range.high);
     entry.results.reserve(entry.job.calls.size());
     const uint64_t job = first_job_ + started_;
     if (entry.job.is_write() && entry.job.calls.size() > kMaxRows) take_places(job);
-    start_wave(job, start);
+    if (!start_batch(job, start)) start_wave(job, start);
   }
   first_fresh_job_ = first_job_ + entries_.size();
   has_just_replied_ = false;
@@ -102,7 +115,7 @@ void Pipeline::take_places(uint64_t job) {
   if (std::exchange(entry.has_places, true)) return;
   for (size_t index = 0; index < entry.job.calls.size(); index++) {
     const Call& call = entry.job.calls[index];
-    if (!call.is_for_impossible_row()) places_.take({job, index}, call.key);
+    if (!call.is_for_impossible_row()) places_.take({job, index}, call);
   }
 }
 
@@ -113,6 +126,52 @@ void Pipeline::give_up_places(uint64_t job) {
   for (size_t index = entry.job.calls.size(); index > entry.results.size(); index--) {
     places_.give_up({job, index - 1});
   }
+}
+
+bool Pipeline::start_batch(uint64_t job, const StartCall& start) {
+  if (jobs_before_next_batch_ > 0) {
+    jobs_before_next_batch_--;
+    return false;
+  }
+  Entry& first = entries_.at(job - first_job_);
+  if (started_ + 1 == entries_.size() || first.has_places || budget_.is_spent()) return false;
+  BatchBuilder builder;
+  for (const Entry& entry : entries_ | std::views::drop(started_) | std::views::take(most_parts_)) {
+    if (!entry.job.may_join || !builder.add(entry.job.calls.front())) break;
+  }
+  if (builder.parts() < 2) return false;
+  Call call = std::move(builder).build();
+  batch_ = call.operation;
+  budget_.give_back(std::exchange(first.budget_rows, batch_->rows));
+  budget_.take(batch_->rows);
+  start({job, 0}, std::move(call));
+  return true;
+}
+
+bool Pipeline::complete_batch(uint64_t job, Result result) {
+  const std::shared_ptr<const Operation> batch = std::exchange(batch_, nullptr);
+  const size_t covered = std::max<size_t>(result.count, 1);
+  if (covered == batch->part_ends.size()) {
+    most_parts_ = std::clamp(2 * covered, most_parts_, kMaxSteps);
+  } else {
+    most_parts_ = 2 * covered;
+    jobs_before_next_batch_ = covered < kJobsAfterFailedBatch ? kJobsAfterFailedBatch : 0;
+  }
+  const auto parts = entries_ | std::views::drop(job - first_job_) | std::views::take(covered);
+  for (const Entry& joined : parts | std::views::drop(1)) {
+    started_++;
+    running_++;
+    rows_ += joined.rows;
+  }
+  if (result.count == 0) {
+    parts.front().results.push_back(std::move(result));
+  } else {
+    BatchResults results(*batch, result);
+    for (Entry& part : parts) part.results.push_back(results.next(part.job.calls.front()));
+  }
+  for (size_t part = 0; part < covered; part++) finish(job + part);
+  if (const auto reason = std::exchange(refusal_behind_batch_, {})) refuse_waiting(*reason);
+  return std::ranges::any_of(parts, &Entry::is_refused);
 }
 
 void Pipeline::start_wave(uint64_t job, const StartCall& start) {
@@ -163,6 +222,7 @@ bool Pipeline::is_busy(const KeyRange& range) const {
 }
 
 bool Pipeline::complete(Ticket ticket, Result result, const StartCall& start) {
+  if (batch_) return complete_batch(ticket.job, std::move(result));
   Entry& entry = entries_.at(ticket.job - first_job_);
   entry.results.at(ticket.call) = std::move(result);
   if (--entry.results_missing > 0) return false;
@@ -180,7 +240,7 @@ void Pipeline::finish(uint64_t job) {
   entry.is_finished = true;
   bytes_ -= std::exchange(entry.value_bytes, 0);
   running_--;
-  budget_.used -= entry.budget_rows;
+  budget_.give_back(entry.budget_rows);
   for (const KeyRange& range : entry.ranges) busy_.erase(range.low);
   const std::vector<Result> results = std::move(entry.results);
   if (!discards_replies_) entry.job.reply = reply_to(entry.job, results);
@@ -195,6 +255,11 @@ void Pipeline::finish(uint64_t job) {
 }
 
 void Pipeline::refuse_waiting(std::string_view reason) {
+  // The parts of a batch may yet run, and no job behind them starts before it has ended.
+  if (batch_) {
+    refusal_behind_batch_ = reason;
+    return;
+  }
   if (started_ < entries_.size()) give_up_places(first_job_ + started_);
   for (Entry& entry : entries_ | std::views::drop(started_)) {
     if (entry.job.calls.empty()) continue;

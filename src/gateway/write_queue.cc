@@ -12,11 +12,13 @@ constexpr int kFewWrites = 3;
 
 }  // namespace
 
-void WriteQueue::add(const Member& write, std::string condition) {
+bool WriteQueue::add(const Member& write, std::string condition) {
+  if (runs_.contains(write.number)) return false;
   by_earliest_.emplace(std::pair(write.date.earliest, write.number), write.connection);
   if (condition.empty() || condition != last_condition_) last_run_ = write.number;
   last_condition_ = std::move(condition);
   runs_.emplace(write.number, last_run_);
+  return true;
 }
 
 void WriteQueue::erase(const Member& write) {
@@ -39,7 +41,7 @@ WriteQueue::Verdict WriteQueue::judge(const Member& call, Instant now) {
   const auto own = runs_.find(call.number);
   const auto writes = std::ssize(runs_);
   const bool may_join = own != runs_.end() && writes > kFewWrites && round_ * writes > kLateAfter;
-  const bool may_be_covered = may_join && !covers_.contains(call.number);
+  const bool may_be_covered = may_join && call.may_be_covered && !covers_.contains(call.number);
   // The last of several is the likeliest to end last.
   if (const auto later = blocking_.lower_bound(call.number); later != blocking_.begin()) {
     // To choose a cover now would spend a round on few writes.

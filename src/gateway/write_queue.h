@@ -36,6 +36,8 @@ class WriteQueue {
     uint64_t number = 0;
     uint64_t connection = 0;
     CallDate date;
+    // It uses only this key, so a cover can replace all that it has done.
+    bool may_be_covered = false;
   };
 
   struct Verdict {
@@ -46,7 +48,8 @@ class WriteQueue {
   };
 
   // Writes are added in the order of their numbers. `condition` is empty if it joins no run.
-  void add(const Member& write, std::string condition);
+  // Returns false if it is there already.
+  bool add(const Member& write, std::string condition);
   void erase(const Member& write);
   bool is_empty() const { return runs_.empty(); }
   // It runs, or its client may have left.
