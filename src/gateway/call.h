@@ -36,10 +36,12 @@ struct Operation {
   // It may also use any key in this.
   std::optional<KeyRange> range;
   bool writes_range = false;
+  // Writes to one range that share this name, if it is not empty, are peers (write_queue.h).
+  std::string peers_in_range;
   // The most rows that it may hold or return.
   size_t rows = 1;
 
-  // For kAtomic and kBatch.
+  // For kAtomic and kBatch, and those that go with a claim.
   std::vector<AtomicStep> steps;
   // For kBatch (batch.h): the number of steps up to the end of each part, and the first as a call.
   std::vector<size_t> part_ends;

@@ -53,7 +53,7 @@ Job atomic(Arguments& arguments, Context& context) {
 Job claim(Arguments& arguments, Context& context) {
   const uint32_t count = arguments.take_count("count", kMaxClaimKeys);
   std::string value = arguments.take();
-  Operation operation{.writes_range = true};
+  Operation operation{.writes_range = true, .peers_in_range = "claim"};
   std::vector<Span> spans;
   ClaimOptions chosen;
   while (arguments.left() > 0) {
@@ -68,7 +68,8 @@ Job claim(Arguments& arguments, Context& context) {
     }
   }
   if (spans.empty()) throw Rejection("ERR RT.CLAIM needs a SPAN.");
-  operation.add_keys_of(chosen.with);
+  operation.steps = chosen.with;
+  operation.add_keys_of(operation.steps);
   operation.rows = count + chosen.with.size();
   auto render = [count, numbers = steps_with_values(chosen.with),
                  protocol = context.protocol](Results results) {

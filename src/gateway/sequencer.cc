@@ -117,7 +117,7 @@ void Sequencer::refuse_overdue() {
       refuse_(waiting.origin, refusal(kTooLong));
       return true;
     });
-    std::erase_if(write.covered_answers, [&](const Answer& answer) {
+    std::erase_if(write.held_answers, [&](const Answer& answer) {
       if (answer.due > now) {
         next = std::min(next, answer.due);
         return false;
@@ -149,7 +149,10 @@ void Sequencer::start_added() {
       deferred_.push_back(std::move(waiting));
       continue;
     }
-    if (!has_its_place(waiting)) waiting.origin.number = ++last_number_;
+    if (!has_its_place(waiting)) {
+      waiting.origin.number = ++last_number_;
+      unbatch_if_crowded(waiting);
+    }
     waiting.held_since = std::min(waiting.held_since, now);
     waiting.since = now;
     judge(std::move(waiting));
@@ -170,6 +173,15 @@ void Sequencer::place_old_writes(Instant now) {
   };
   for (Waiting& waiting : added_) place_if_old(waiting);
   for (auto& [due, waiting] : held_) place_if_old(waiting);
+}
+
+void Sequencer::unbatch_if_crowded(Waiting& waiting) const {
+  Call& call = waiting.call;
+  const auto is_crowded = [this](const std::string& key) { return queues_.is_crowded(key); };
+  if (call.kind != Call::Kind::kBatch || std::ranges::none_of(call.written_keys(), is_crowded)) {
+    return;
+  }
+  call = Call(*call.operation->first_part);
 }
 
 void Sequencer::judge(Waiting waiting) {
@@ -292,7 +304,8 @@ bool Sequencer::start_or_wait(Waiting waiting, Timeout timeout) {
     if (waiting.call.is_write()) {
       Write& write = writes_.at(origin.number);
       write.entry.note_start();
-      if (needs_cover) write.cover_due = waiting.since + timeout_;
+      write.needs_cover = needs_cover;
+      write.answer_due = waiting.since + timeout_;
     }
     start_(origin, std::move(waiting.call), timeout);
   }
@@ -300,10 +313,22 @@ bool Sequencer::start_or_wait(Waiting waiting, Timeout timeout) {
 }
 
 void Sequencer::await_cover(Answer answer) {
-  const std::optional<uint64_t> cover = queues_.cover_for(answer.key, answer.origin.number);
+  const std::optional<uint64_t> cover = queues_.cover_for(*answer.key, answer.origin.number);
   if (!cover) return refuse_(answer.origin, uncovered());
+  hold(std::move(answer), *cover);
+}
+
+void Sequencer::await_peers(Answer answer) {
+  std::vector<uint64_t>& peers = answer.peers;
+  while (!peers.empty() && !writes_.contains(peers.back())) peers.pop_back();
+  if (peers.empty()) return refuse_(answer.origin, std::move(answer.result));
+  const uint64_t last = peers.back();
+  hold(std::move(answer), last);
+}
+
+void Sequencer::hold(Answer answer, uint64_t until_write) {
   next_timeout_ = std::min(next_timeout_, answer.due);
-  writes_.at(*cover).covered_answers.push_back(std::move(answer));
+  writes_.at(until_write).held_answers.push_back(std::move(answer));
 }
 
 Timeout Sequencer::time_left(const Waiting& waiting) const {
@@ -332,8 +357,13 @@ bool Sequencer::note_result(const Origin& origin, const Result& result) {
   if (write != writes_.end() && (result.ok() || result.outcome == Outcome::kNo)) {
     Write& answered = write->second;
     answered.entry.note_answer(answered.started_at, clock_.now());
-    const bool is_answer = answered.cover_due == kNever;
-    if (!is_answer) await_cover({origin, result, answered.cover_due, answered.entry.key()});
+    std::vector<uint64_t> peers = answered.entry.running_peers();
+    const bool is_answer = !answered.needs_cover && peers.empty();
+    if (answered.needs_cover) {
+      await_cover({origin, result, answered.answer_due, answered.entry.key()});
+    } else if (!is_answer) {
+      await_peers({origin, result, answered.answer_due, std::nullopt, std::move(peers)});
+    }
     note_end(origin, result.ok());
     return is_answer;
   }
@@ -356,13 +386,17 @@ void Sequencer::note_end(const Origin& origin, bool has_covered) {
   Write ended = std::move(found->second);
   writes_.erase(found);
   queues_.erase(ended.entry);
-  for (Answer& answer : ended.covered_answers) {
-    if (has_covered) {
+  for (Answer& answer : ended.held_answers) {
+    if (!answer.key) {
+      await_peers(std::move(answer));
+    } else if (has_covered) {
       refuse_(answer.origin, std::move(answer.result));
     } else {
       await_cover(std::move(answer));
     }
   }
+  // A peer joins only those that have started.
+  std::ranges::sort(ended.followers, {}, [](const Waiting& each) { return each.origin.number; });
   std::vector<uint64_t> started;
   for (Waiting& waiting : ended.followers) {
     const Timeout left = time_left(waiting);

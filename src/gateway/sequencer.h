@@ -16,6 +16,8 @@
 //     the order in which they came.
 //  6. A scan may have all its rows before it reaches such a write. So it first runs *shortened*, up
 //     to that key, and waits only if that gives too few.
+//  7. A batch (batch.h) can neither be covered nor join a run. So if one of the keys that it writes
+//     is crowded, only its first part runs.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -114,12 +116,14 @@ class Sequencer {
     // The keys at which a scan was last cut short.
     std::optional<KeyRange> shortened_at;
   };
-  // An answer that waits for a cover (write_queue.h).
+  // An answer that waits for a cover, or for peers (write_queue.h).
   struct Answer {
     Origin origin;
     Result result;
     Instant due{};
-    std::string key;
+    // The key to be covered, or else the peers that may still run.
+    std::optional<std::string> key;
+    std::vector<uint64_t> peers;
   };
   // A write that has its place.
   struct Write {
@@ -130,15 +134,17 @@ class Sequencer {
     Instant started_at = kNever;
     // It had been overtaken when it got its place.
     bool is_overtaken = false;
-    // If its answer must wait for a cover, the time at which that wait ends.
-    Instant cover_due = kNever;
-    std::vector<Answer> covered_answers;
+    bool needs_cover = false;
+    // When any wait of its answer ends.
+    Instant answer_due = kNever;
+    std::vector<Answer> held_answers;
     // Set from `take_place` until the write is added.
     const Caller* taken_by = nullptr;
   };
 
   // It precedes every judgement, so no call that came a tenth of a second later has gone first.
   void place_old_writes(Instant now);
+  void unbatch_if_crowded(Waiting& waiting) const;
   void judge(Waiting waiting);
   // A write uses its key as soon as it has its place, since those that follow will run after it.
   void note_use(Instant now, const Waiting& waiting);
@@ -155,6 +161,8 @@ class Sequencer {
   // Returns whether it has started.
   bool start_or_wait(Waiting waiting, Timeout timeout);
   void await_cover(Answer answer);
+  void await_peers(Answer answer);
+  void hold(Answer answer, uint64_t until_write);
   Timeout time_left(const Waiting& waiting) const;
   void note_running(uint64_t number);
   WriteQueues::Verdict judge_in_queues(const Waiting& waiting);

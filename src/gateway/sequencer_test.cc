@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/known_issue.h"
+#include "gateway/batch.h"
 
 namespace roamtree::gateway {
 namespace {
@@ -184,6 +185,49 @@ TEST_F(SequencerTest, OldWritesOfWhichOnlyOneCanSucceedStartTogether) {
   end("last");
   EXPECT_THAT(names(), ElementsAre("1", "2", "3", "4"));
   EXPECT_TRUE(answer("4"));
+}
+
+TEST_F(SequencerTest, OldAddsStartTogetherButAreAnsweredOnlyOnceTheEarlierOnesHaveEnded) {
+  queue_four(Call::atomic({AtomicStep::add("seat", 1)}));
+  end("last");
+  ASSERT_THAT(names(), ElementsAre("1", "2", "3", "4"));
+  EXPECT_FALSE(answer("3"));
+  EXPECT_FALSE(answer("2"));
+  EXPECT_THAT(outcomes, IsEmpty());
+  EXPECT_TRUE(answer("1"));
+  EXPECT_THAT(outcomes, ElementsAre(Outcome::kDone, Outcome::kDone));
+  EXPECT_TRUE(answer("4"));
+}
+
+TEST_F(SequencerTest, SoDoTheTransactionsOfOneLane) {
+  Operation operation;
+  operation.add_key("seat", /*may_write=*/true);
+  queue_four(Call::of(kTransaction, operation));
+  end("last");
+  EXPECT_THAT(names(), ElementsAre("1", "2", "3", "4"));
+}
+
+TEST_F(SequencerTest, ButNotAddsThatAlsoPut) {
+  queue_four(Call::atomic({AtomicStep::add("seat", 1), AtomicStep::put("seat", "0")}));
+  end("last");
+  EXPECT_THAT(names(), ElementsAre("1"));
+}
+
+TEST_F(SequencerTest, NorWritesOfSeveralKeysForWhichAPutWaits) {
+  queue_four(Call::atomic({AtomicStep::put("seat", "a"), AtomicStep::put("aisle", "a")}));
+  send(5, {kPut, "seat", "5"});
+  end("last");
+  EXPECT_THAT(names(), ElementsAre("1"));
+}
+
+TEST_F(SequencerTest, OfABatchThatWritesACrowdedKeyOnlyTheFirstPartRuns) {
+  queue_four({kPut, "seat"});
+  const Call first{kPut, "aisle", "first"};
+  const Call second{kPut, "seat", "second"};
+  BatchBuilder builder;
+  ASSERT_TRUE(builder.add(first) && builder.add(second));
+  send(5, std::move(builder).build());
+  EXPECT_THAT(names(), ElementsAre("first", "last"));
 }
 
 TEST_F(SequencerTest, OtherOldWritesKeepTheirOrder) {

@@ -12,11 +12,12 @@ constexpr int kFewWrites = 3;
 
 }  // namespace
 
-bool WriteQueue::add(const Member& write, std::string condition) {
+bool WriteQueue::add(const Member& write, Run run) {
   if (runs_.contains(write.number)) return false;
   by_earliest_.emplace(std::pair(write.date.earliest, write.number), write.connection);
-  if (condition.empty() || condition != last_condition_) last_run_ = write.number;
-  last_condition_ = std::move(condition);
+  if (run.name.empty() || run != last_kind_of_run_) last_run_ = write.number;
+  if (run.is_of_peers) unstarted_peers_.insert(write.number);
+  last_kind_of_run_ = std::move(run);
   runs_.emplace(write.number, last_run_);
   return true;
 }
@@ -28,7 +29,10 @@ void WriteQueue::erase(const Member& write) {
   puts_.erase(write.number);
   covers_.erase(write.number);
   later_waves_.erase(write.number);
+  unstarted_peers_.erase(write.number);
 }
+
+bool WriteQueue::is_crowded() const { return std::ssize(runs_) >= kFewWrites; }
 
 void WriteQueue::note_answer(Instant started_at, Instant now) {
   if (started_at < last_round_ended_at_) return;
@@ -50,7 +54,9 @@ WriteQueue::Verdict WriteQueue::judge(const Member& call, Instant now) {
     return {*std::prev(later)};
   }
   const Instant until = own != runs_.end() && writes <= kFewWrites ? kNever : now - kLateAfter;
-  const auto old = old_write(call.connection, may_join ? own->second : call.number, until);
+  const bool joins_run = may_join && unstarted_peers_.lower_bound(own->second) ==
+                                         unstarted_peers_.lower_bound(call.number);
+  const auto old = old_write(call.connection, joins_run ? own->second : call.number, until);
   if (old && may_be_covered && cover_for(call.number)) return {.needs_cover = true};
   return {old};
 }
@@ -60,6 +66,10 @@ std::optional<uint64_t> WriteQueue::cover_for(uint64_t number) {
   if (const auto cover = covers_.upper_bound(number); cover != covers_.end()) return *cover;
   if (puts_.empty() || *puts_.rbegin() <= number || !later_waves_.empty()) return std::nullopt;
   return *covers_.insert(*puts_.rbegin()).first;
+}
+
+void WriteQueue::list_running_peers(uint64_t number, std::vector<uint64_t>& peers) const {
+  peers.insert(peers.end(), blocking_.lower_bound(runs_.at(number)), blocking_.lower_bound(number));
 }
 
 std::optional<uint64_t> WriteQueue::old_write(uint64_t connection, uint64_t end,

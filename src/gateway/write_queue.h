@@ -14,6 +14,9 @@
 //     succeeds. Only one of those can take effect.
 //  2. A later plain put, its *cover*, waits for them all and then replaces whatever they have left.
 //     The write's answer is held until then, and is "unknown" if no cover succeeds.
+//  3. They are of its run of *peers*, and have all started. Peers cannot undo each other: adds to
+//     one key, claims of one range, takes from one, or transactions of one lane (transactor.h). The
+//     write's answer is held until the earlier ones have ended.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -23,6 +26,7 @@
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/clock.h"
 #include "gateway/presence.h"
@@ -40,6 +44,14 @@ class WriteQueue {
     bool may_be_covered = false;
   };
 
+  // Consecutive writes with one name, unless that is empty, make a run.
+  struct Run {
+    std::string name;
+    bool is_of_peers = false;
+
+    bool operator==(const Run&) const = default;
+  };
+
   struct Verdict {
     // The number of one write that the call must wait for. Ask again when that has ended.
     std::optional<uint64_t> write_to_wait_for;
@@ -47,11 +59,12 @@ class WriteQueue {
     bool needs_cover = false;
   };
 
-  // Writes are added in the order of their numbers. `condition` is empty if it joins no run.
-  // Returns false if it is there already.
-  bool add(const Member& write, std::string condition);
+  // Writes are added in the order of their numbers. Returns false if it is there already.
+  bool add(const Member& write, Run run);
   void erase(const Member& write);
   bool is_empty() const { return runs_.empty(); }
+  // Whether one more write would make too many to run in turn.
+  bool is_crowded() const;
   // It runs, or its client may have left.
   void note_blocking(uint64_t number) { blocking_.insert(number); }
   // It is a plain put, and waits only for its turn.
@@ -59,6 +72,7 @@ class WriteQueue {
   void note_start(uint64_t number) {
     puts_.erase(number);
     covers_.erase(number);
+    unstarted_peers_.erase(number);
   }
   // It starts only once other calls have been answered, so no answer may wait for it.
   void note_later_wave(uint64_t number) { later_waves_.insert(number); }
@@ -67,6 +81,8 @@ class WriteQueue {
   Verdict judge(const Member& call, Instant now);
   // Chooses a cover for that write if need be, and gives its number.
   std::optional<uint64_t> cover_for(uint64_t number);
+  // Appends the earlier writes of that one's run that are still running.
+  void list_running_peers(uint64_t number, std::vector<uint64_t>& peers) const;
 
  private:
   // One of another connection, which is numbered below `end` and may have come by `until`.
@@ -77,7 +93,8 @@ class WriteQueue {
   // From each write's number to that of the first in its run.
   absl::btree_map<uint64_t, uint64_t> runs_;
   uint64_t last_run_ = 0;
-  std::string last_condition_;
+  Run last_kind_of_run_;
+  absl::btree_set<uint64_t> unstarted_peers_;
   // The puts that could be covers, and those that have been chosen, which get none themselves.
   absl::btree_set<uint64_t> puts_;
   absl::btree_set<uint64_t> covers_;

@@ -1,5 +1,10 @@
 #include "gateway/write_queues.h"
 
+#include <absl/container/flat_hash_set.h>
+#include <absl/hash/hash.h>
+
+#include "walk/steps.h"
+
 namespace roamtree::gateway {
 namespace {
 
@@ -15,6 +20,40 @@ std::string spent_condition(const Call& call) {
   if (!call.write.if_value) return erases ? "present" : "";
   return erases || call.value != *call.write.if_value ? "=" + *call.write.if_value : "";
 }
+
+// Tells which run a write joins in the queue of each of its keys.
+class RunChooser {
+ public:
+  explicit RunChooser(const Call& call) {
+    if (call.operation == nullptr) {
+      usual_ = {spent_condition(call)};
+    } else if (call.kind == Call::Kind::kTransaction) {
+      usual_ = {"lane " + std::to_string(absl::HashOf(call.operation->keys_in_order)), true};
+    } else if (call.kind != Call::Kind::kBatch) {
+      find_counters(call.operation->steps);
+    }
+  }
+
+  WriteQueue::Run run_at(const std::string& key) const {
+    return counters_.contains(key) ? WriteQueue::Run{"add", true} : usual_;
+  }
+
+ private:
+  void find_counters(std::span<const AtomicStep> steps) {
+    for (const AtomicStep& step : steps) {
+      if (step.kind == AtomicStep::Kind::kAdd) counters_.insert(step.key);
+    }
+    for (const AtomicStep& step : steps) {
+      if (step.kind != AtomicStep::Kind::kAdd && walk::StepView{.kind = step.kind}.writes()) {
+        counters_.erase(step.key);
+      }
+    }
+  }
+
+  WriteQueue::Run usual_;
+  // The keys that it changes only by adding.
+  absl::flat_hash_set<std::string_view> counters_;
+};
 
 }  // namespace
 
@@ -44,6 +83,13 @@ void WriteQueues::Entry::note_answer(Instant started_at, Instant now) {
   for_each_queue([&](Queue& queue) { queue.writes.note_answer(started_at, now); });
 }
 
+std::vector<uint64_t> WriteQueues::Entry::running_peers() {
+  std::vector<uint64_t> peers;
+  if (!has_peers_) return peers;
+  for_each_queue([&](Queue& queue) { queue.writes.list_running_peers(member_.number, peers); });
+  return peers;
+}
+
 void WriteQueues::Entry::set_unawaited(bool is_unawaited) {
   for_each_queue([&](Queue& queue) {
     if (is_unawaited) {
@@ -57,13 +103,15 @@ void WriteQueues::Entry::set_unawaited(bool is_unawaited) {
 WriteQueues::Entry WriteQueues::add(const WriteQueue::Member& write, const Call& call) {
   Entry entry;
   entry.member_ = write;
+  entry.has_peers_ = call.operation != nullptr;
+  const RunChooser runs(call);
   for (const std::string& key : call.written_keys()) {
     const auto queue = keys_.try_emplace(key).first;
-    if (queue->second.writes.add(write, spent_condition(call))) entry.keys_.push_back(queue);
+    if (queue->second.writes.add(write, runs.run_at(key))) entry.keys_.push_back(queue);
   }
   if (const auto range = call.writes_range() ? call.range() : std::nullopt) {
     entry.range_ = ranges_.try_emplace({range->low, range->high}).first;
-    (*entry.range_)->second.writes.add(write, "");
+    (*entry.range_)->second.writes.add(write, {call.operation->peers_in_range, true});
   }
   return entry;
 }
@@ -107,6 +155,11 @@ WriteQueues::Verdict WriteQueues::judge_at(const std::string& key, const WriteQu
   const auto [write, needs_cover] = queue->second.writes.judge(member, now);
   if (write) return {Conflict{*write, {key, successor_of(key)}, &queue->second}};
   return {.needs_cover = needs_cover};
+}
+
+bool WriteQueues::is_crowded(const std::string& key) const {
+  const auto queue = keys_.find(key);
+  return queue != keys_.end() && queue->second.writes.is_crowded();
 }
 
 std::optional<uint64_t> WriteQueues::cover_for(const std::string& key, uint64_t number) {

@@ -38,6 +38,8 @@ class WriteQueues {
     void note_later_wave();
     void note_answer(Instant started_at, Instant now);
     void set_unawaited(bool is_unawaited);
+    // Those that must end before this write is answered.
+    std::vector<uint64_t> running_peers();
     // Of a write to one key.
     const std::string& key() const { return keys_.front()->first; }
 
@@ -48,6 +50,7 @@ class WriteQueues {
     void for_each_queue(Action action);
 
     WriteQueue::Member member_;
+    bool has_peers_ = false;
     absl::InlinedVector<KeyQueues::iterator, 1> keys_;
     std::optional<RangeQueues::iterator> range_;
   };
@@ -68,7 +71,8 @@ class WriteQueues {
   Entry add(const WriteQueue::Member& write, const Call& call);
   void erase(const Entry& entry);
   Verdict judge(const WriteQueue::Member& member, const Call& call, Instant now);
-  // As in WriteQueue.
+  // These two are as in WriteQueue.
+  bool is_crowded(const std::string& key) const;
   std::optional<uint64_t> cover_for(const std::string& key, uint64_t number);
   // The unawaited writes before `number` in the conflict's queue, which are then so no longer.
   static std::vector<uint64_t> take_unawaited(const Conflict& conflict, uint64_t number);
