@@ -85,7 +85,7 @@ def test_a_script_that_roamtree_cannot_finish_writes_nothing(wire, key):
                  "redis.call('eval', 'return 1', 0)", "redis.pcall('set', KEYS[1], ('x'):rep(20000))",
                  "while true do end", "local s = 'x' while true do s = s .. s end"):
         assert wire("EVAL", f"redis.call('set', KEYS[1], 1) {rest}", 1, key).code == "UNSUPPORTED", rest
-    assert wire("EVAL_RO", "redis.call('set', KEYS[1], 1)", 1, key).code == "NOPERM"
+    assert wire("EVAL_RO", "redis.pcall('set', KEYS[1], 1)", 1, key).code == "NOPERM"
     assert wire("GET", key) is None
 
 

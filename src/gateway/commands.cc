@@ -305,7 +305,7 @@ Job plan(Words words, Context& context) {
     Job job = plan_next_command(arguments, context);
     job.fails_by_closing = fails_by_closing;
     if (job.calls.empty()) return job;
-    job.runs_alone =
+    job.runs_alone |=
         context.overlap == Overlap::kNone || (context.overlap == Overlap::kReads && job.is_write());
     job.may_join =
         job.runs_alone && job.calls.size() == 1 && !job.needs_expiry && !fails_by_closing;

@@ -227,6 +227,24 @@ TEST_F(ConversationTest, OfABatchInDoubtOnlyTheWritesThatWereTriedAreUnknown) {
   EXPECT_TRUE(conversation.is_over());
 }
 
+TEST_F(ConversationTest, NoWriteJoinsABatchBehindACommandThatFailsByClosing) {
+  send("KEYS *\nGET a\nSET b 1\n");
+  EXPECT_EQ(parts, 1);
+  answer("a");
+  EXPECT_THAT(running(), IsEmpty());
+  EXPECT_TRUE(conversation.is_broken_off());
+}
+
+TEST_F(ConversationTest, AWatchOfARangeOverlapsNothing) {
+  send("RT.OVERLAP all\nRT.WATCH a b\nRT.WATCH c d\n");
+  EXPECT_EQ(calls.size(), 1);
+}
+
+TEST_F(ConversationTest, ATransactionTakesARowOfTheBudgetForEachValueThatItMayReturn) {
+  send("MULTI\nGET a\nGET a\nGET a\nexec\n");
+  EXPECT_EQ(shared_state.rows.used, 3);
+}
+
 TEST_F(ConversationTest, AStopRefusesOnlyThePartsOfABatchThatDoNotRun) {
   send("SET a 1\nSET b 1\nSET c 1\n");
   conversation.wind_down("it stops");

@@ -85,6 +85,7 @@ Job Multi::execute(Protocol protocol) && {
       for (const std::string& key : call.read_keys()) operation.add_key(key, false);
     }
   }
+  operation.rows = std::min(operation.read_keys.size(), kMaxRows);
   for (const auto& watched : watched_) operation.add_key(watched->key, false);
   const auto whole = std::make_shared<const Multi>(std::move(*this));
   operation.body = [whole, protocol](View& view) { return whole->run(view, protocol); };

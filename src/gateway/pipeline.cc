@@ -137,6 +137,7 @@ bool Pipeline::start_batch(uint64_t job, const StartCall& start) {
   if (started_ + 1 == entries_.size() || first.has_places || budget_.is_spent()) return false;
   BatchBuilder builder;
   for (const Entry& entry : entries_ | std::views::drop(started_) | std::views::take(most_parts_)) {
+    if (may_close_ > 0 && entry.job.is_write()) break;
     if (!entry.job.may_join || !builder.add(entry.job.calls.front())) break;
   }
   if (builder.parts() < 2) return false;

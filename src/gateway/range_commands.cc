@@ -87,6 +87,7 @@ Job prepare(Arguments& arguments, Context& /*context*/) {
 }
 
 // It waits for no write, and takes none of the budget of rows, which it would hold while it waits.
+// So it runs alone, and a connection has at most one.
 Job watch_range(Arguments& arguments, Context& /*context*/) {
   const RangeBounds bounds(arguments);
   WatchOptions options{.from = bounds.from, .to = bounds.to, .wait = kUsualWait};
@@ -109,8 +110,10 @@ Job watch_range(Arguments& arguments, Context& /*context*/) {
       done(std::move(watched.result));
     });
   };
-  return job_of({.rows = 0, .make = make},
-                [](Results results) { return results.front().value.value_or(""); });
+  Job job = job_of({.rows = 0, .make = make},
+                   [](Results results) { return results.front().value.value_or(""); });
+  job.runs_alone = true;
+  return job;
 }
 
 }  // namespace roamtree::gateway

@@ -82,7 +82,7 @@ Job transact(Operation operation) {
   if (seen.size() > kMaxSteps) {
     throw unsupported("A transaction or a script may name at most 1,000 keys.");
   }
-  operation.rows = std::max<size_t>(seen.size(), 1);
+  operation.rows = std::max<size_t>({operation.rows, seen.size(), 1});
   return {.calls = {Call::of(Call::Kind::kTransaction, std::move(operation))},
           .render = [](Results results) { return results.front().value.value_or(""); },
           .fits_view = true};

@@ -163,7 +163,10 @@ int call_and_return_error(lua_State* lua) {
   std::string_view unread = answer;
   push_reply(lua, unread);
   const auto error = text_field(lua, "err");
-  if (error && error->starts_with("UNSUPPORTED ")) return Sandbox::abort(lua, Rejection(*error));
+  // Either may come halfway through a command of several keys, and promises that nothing changed.
+  if (error && (error->starts_with("UNSUPPORTED ") || error->starts_with("NOPERM "))) {
+    return Sandbox::abort(lua, Rejection(*error));
+  }
   return 1;
 }
 

@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
 #include <random>
 
@@ -27,13 +28,20 @@ int call_guarded_if(lua_State* lua, bool is_cheap) {
 
 double length_at(lua_State* lua, int index) { return static_cast<double>(lua_objlen(lua, index)); }
 
-bool has_cheap_pattern(lua_State* lua) {
+bool has_cheap_pattern(lua_State* lua, std::string_view text) {
   const std::string_view pattern = text_at(lua, 2);
   const bool is_anchored = pattern.starts_with('^');
-  return is_cheap_to_match(pattern.substr(is_anchored ? 1 : 0), text_at(lua, 1), is_anchored);
+  return is_cheap_to_match(pattern.substr(is_anchored ? 1 : 0), text, is_anchored);
 }
 
-int guard_match(lua_State* lua) { return call_guarded_if(lua, has_cheap_pattern(lua)); }
+// `find` and `match` begin at their third argument, and an anchor holds there.
+int guard_match(lua_State* lua) {
+  const std::string_view text = text_at(lua, 1);
+  const lua_Integer length = std::ssize(text);
+  const lua_Integer start = luaL_optinteger(lua, 3, 1);
+  const lua_Integer skipped = std::clamp<lua_Integer>(start < 0 ? length + start : start - 1, 0, length);
+  return call_guarded_if(lua, has_cheap_pattern(lua, text.substr(skipped)));
+}
 
 int guard_gmatch(lua_State* lua) {
   return call_guarded_if(lua, is_cheap_to_match(text_at(lua, 2), text_at(lua, 1), false));
@@ -42,14 +50,16 @@ int guard_gmatch(lua_State* lua) {
 int guard_gsub(lua_State* lua) {
   const double steps_to_replace = lua_type(lua, 3) == LUA_TSTRING ? length_at(lua, 3) : 0;
   return call_guarded_if(
-      lua, has_cheap_pattern(lua) && length_at(lua, 1) * steps_to_replace <= kMaxPatternSteps);
+      lua, has_cheap_pattern(lua, text_at(lua, 1)) && length_at(lua, 1) * steps_to_replace <= kMaxPatternSteps);
 }
 
+// Lua also takes a pattern for plain text if it has nothing special before its first zero byte.
 int guard_find(lua_State* lua) {
-  if (lua_toboolean(lua, 4) == 0) return guard_match(lua);
   constexpr double kBytesComparedInAStep = 64;
-  return call_guarded_if(
-      lua, length_at(lua, 1) * length_at(lua, 2) / kBytesComparedInAStep <= kMaxPatternSteps);
+  const bool is_cheap_as_text =
+      length_at(lua, 1) * length_at(lua, 2) / kBytesComparedInAStep <= kMaxPatternSteps;
+  if (is_cheap_as_text && lua_toboolean(lua, 4) == 0) return guard_match(lua);
+  return call_guarded_if(lua, is_cheap_as_text);
 }
 
 int guard_rep(lua_State* lua) {

@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kMostSharers = 256;
 // No commit on so few keys can be too large, so no transaction can spoil one that it shares.
 constexpr size_t kMostSharedKeys = 16;
+// A shared call ends at its sharers' first deadline, so none may have far longer.
+constexpr int kMostPatienceAmongSharers = 2;
 // No further body starts in a turn after this long, since all connections wait meanwhile.
 constexpr Duration kTimeForBodies = 10ms;
 
@@ -60,11 +62,17 @@ void Transactor::begin(Lane& lane) {
     lanes_.erase(lanes_.find(lane.keys));
     return;
   }
+  put_back_the_patient(lane);
   check_watches(lane);
   const bool only_reads = std::ranges::none_of(
       lane.running, [](const Transaction& each) { return each.call.is_write(); });
   if (only_reads && std::ranges::count_if(lane.keys, is_key) > 1) return read_at_one_instant(lane);
   read_each(lane);
+}
+
+void Transactor::put_back_the_patient(Lane& lane) const {
+  const Instant latest = clock_.now() + kMostPatienceAmongSharers * time_left(lane);
+  while (lane.running.size() > 1 && lane.running.back().deadline > latest) lane.put_back_last();
 }
 
 void Transactor::ask(Lane& lane, Call call, Client::Callback take) {
@@ -133,6 +141,7 @@ void Transactor::attempt(Lane& lane, Instant until) {
     lane.running.pop_front();
     return lane.running.empty() ? begin(lane) : note_if_ready(lane);
   }
+  put_back_the_patient(lane);
   View view(prefixes_);
   for (size_t index = 0; index < lane.keys.size(); index++) {
     view.load(lane.keys[index], std::move(lane.records[index]));
@@ -142,9 +151,7 @@ void Transactor::attempt(Lane& lane, Instant until) {
     Transaction& transaction = lane.running[count++];
     transaction.reply = view.run(transaction.call.operation->body);
   } while (count < lane.running.size() && !view.has_created_or_erased() && clock_.now() < until);
-  for (; lane.running.size() > count; lane.running.pop_back()) {
-    lane.waiting.push_front(std::move(lane.running.back()));
-  }
+  while (lane.running.size() > count) lane.put_back_last();
   if (view.lacked_ttl()) return read_each(lane);
   std::vector<AtomicStep> steps = view.steps(lane.keys);
   const bool is_settled =
@@ -176,6 +183,7 @@ void Transactor::retry(Lane& lane, Result conflict) {
   // The conflict tells what the key holds. So the loser's next commit comes before the winner's,
   // which must read first, and no gateway keeps a hot key to itself.
   lane.records.front() = record_of(std::move(conflict));
+  put_back_the_patient(lane);
   check_watches(lane);
   note_if_ready(lane);
 }

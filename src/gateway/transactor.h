@@ -50,6 +50,11 @@ class Transactor {
     std::string reply;
   };
   struct Lane {
+    void put_back_last() {
+      waiting.push_front(std::move(running.back()));
+      running.pop_back();
+    }
+
     std::vector<std::string> keys;
     std::deque<Transaction> waiting;
     // These all began before the present records were asked for.
@@ -62,6 +67,7 @@ class Transactor {
   };
 
   void begin(Lane& lane);
+  void put_back_the_patient(Lane& lane) const;
   // The lane is ready once every such call has been answered.
   void ask(Lane& lane, Call call, Client::Callback take);
   void check_watches(Lane& lane);

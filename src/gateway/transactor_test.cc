@@ -78,5 +78,17 @@ TEST_F(TransactorTest, SlowScriptsOfOneOwnerDoNotKeepAnothersWaiting) {
   EXPECT_LE(results.size(), 3);
 }
 
+TEST_F(TransactorTest, OneThatIsNearItsDeadlineDoesNotPutALaterOneInDoubt) {
+  start_doubling();
+  time += 9999ms;
+  start_doubling();
+  answer({.value = "a"});
+  answer({.outcome = Outcome::kUnknown});
+  ASSERT_EQ(results.size(), 1);
+  answer({.value = "aa"});
+  answer({});
+  EXPECT_EQ(results.at(1).value, "aaaa");
+}
+
 }  // namespace
 }  // namespace roamtree::gateway
