@@ -21,6 +21,7 @@ Only the chosen ones were built. The others were rejected by argument.
 | Many workers on one key | One lane, whose waiting transactions share a commit | With plain retries, n workers make about n²/2 commits |
 | What a watch sees of a shared commit | Every creation and erasure, since either ends the sharing | Sharing all would hide a lock that was taken and released. Sharing none gives a limiter one hit for each read and commit |
 | A value that changed and changed back | Each attempt asks the stream of changes, and the commit expects the value | Rows have no versions, and adding them would cost every row. A leaf's version would fail `EXEC` for a neighbour's write |
+| Whose deadline a shared commit has | The first. One with over twice as long waits for the next commit | With all sharing, one that had a millisecond left put the others in doubt |
 | Where a conflict is retried | Below the sequencer | A new call would follow no reply, and so could overtake a sale ([D27](bugs/D27-a-write-that-began-late.md)) |
 | A queued command that only roamtree refuses | `QUEUED`, and then `EXECABORT` | Some clients stop reading at an earlier error, and lose their place |
 | The order of a claim after it is given up | A queue for the range from its first seat to its last | A queue for each of up to 262,144 keys |

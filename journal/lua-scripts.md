@@ -27,6 +27,7 @@ The count of ways is an upper bound, so it refuses some patterns that would in f
 - `xpcall`'s handler runs where the error was raised. Inside the hook, hooks are off, so the handler could loop for ever. Ours runs after unwinding.
 - Finalizers also run with hooks off, so there is no `newproxy`.
 - `string.rep('', n)`, `table.insert` at a far index, `table.sort` with no function, and a plain `find` loop in C without allocating.
+- `find` and `match` anchor at their third argument, and `find` takes a pattern for plain text if a zero byte comes before anything special. The first guards missed both.
 - The compiler is quadratic in a chain of `or`, so it is fed 256 bytes at a time, with a check between.
 
 ## Libraries

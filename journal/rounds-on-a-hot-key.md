@@ -95,3 +95,9 @@ Three or fewer writes now always run in turn, however young. That ends D25 for a
 - A watch may show the writes of a covered round in any order. None of those that overtook an earlier one had been answered yet.
 - If a hold ends in the middle of a round of `NX`, a given-up one can take the key just after a later one was told no. It replaces nothing.
 - A pipeline whose command waits for a second behind a very long `DEL` counts as stalled, and its writes to keys that others have used are refused.
+
+## Peers
+
+Covers and conditions help only `SET`s and `DEL`s. A rate limiter's `INCR`s or scripts, or a sale's claims, would have stayed in single file after one delay.
+Those cannot undo each other, so they start together, and each answer waits until the earlier ones have ended. A transaction's lane even keeps their order.
+A run ends at any other kind of write, so `INCR`s among `EXPIRE`s still go one at a time. This was reasoned, and not measured.

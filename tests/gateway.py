@@ -41,6 +41,15 @@ class Wire:
         self.send(*commands)
         return [self.read() for _ in commands]
 
+    def insist(self, command, times):
+        """The replies to a pipeline of one command. A stall of a second gets the waiting writes to a
+        busy key refused, and those are sent again."""
+        replies = []
+        while len(replies) < times:
+            replies += [reply for reply in self.pipeline(*[command] * (times - len(replies)))
+                        if not (isinstance(reply, Error) and reply.code == "REFUSED")]
+        return replies
+
     def read(self):
         line = self.replies.readline()
         if not line:

@@ -3,9 +3,10 @@
 import itertools
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import PATIENTLY
+from harness import PATIENTLY, wait_until
 from spread import apart
 from test_gateway_abandoned import warm_gateway
+from test_monitoring import page_of, total
 
 
 def test_a_pipeline_of_writes_is_one_write(gateway, key):
@@ -13,6 +14,22 @@ def test_a_pipeline_of_writes_is_one_write(gateway, key):
     keys = [f"{key}{number}" for number in range(20)]
     assert wire.pipeline(*(("SET", each, 1, "EX", 9000) for each in keys)) == ["OK"] * 20
     assert len({wire("PEXPIRETIME", each) for each in keys}) == 1
+
+
+def test_a_pipeline_of_reads_needs_no_write(new_fleet, new_gateway):
+    fleet = new_fleet()
+    pages = [page_of(server) for server in fleet.servers]
+    wire = warm_gateway(fleet, new_gateway, *PATIENTLY).wire()
+
+    def are_seldom_logged():
+        lookups, atomics = (total(pages, f"roamtree_{name}_total") for name in ("lookups", "atomics"))
+        for _ in range(200):
+            assert wire.pipeline(*[("GET", "warm"), ("GET", "absent")] * 10) == ["up", None] * 10
+        wait_until(lambda: wire.pipeline(("GET", "a"), ("GET", "b")) and
+                   total(pages, "roamtree_lookups_total") >= lookups + 4000)
+        return total(pages, "roamtree_atomics_total") < atomics + 20
+
+    wait_until(are_seldom_logged)
 
 
 def test_each_command_has_its_own_result_though_some_fail(gateway, key):
@@ -60,6 +77,24 @@ def test_pipelines_keep_their_order_across_groups(spread, new_gateway, key):
         writing.result()
 
 
+def test_reads_keep_their_order_though_a_key_changes_and_changes_back(spread, new_gateway, key):
+    flags = ["--credentials", spread.credentials] if spread.credentials else []
+    writer, reader = (new_gateway(spread, *PATIENTLY, *flags).wire() for _ in range(2))
+    first, lock, second = apart(spread, key)
+
+    def write():
+        for value in range(1, 101):
+            for words in [("SET", lock, 1), ("SET", first, value), ("SET", second, value), ("DEL", lock)]:
+                assert writer(*words) in ("OK", 1)
+
+    with ThreadPoolExecutor(1) as pool:
+        writing = pool.submit(write)
+        while not writing.done():
+            before, is_locked, after = reader.pipeline(("GET", first), ("GET", lock), ("GET", second))
+            assert is_locked or int(after or 0) >= int(before or 0)
+        writing.result()
+
+
 def test_no_command_takes_effect_after_one_that_has_not(new_cluster, new_gateway):
     cluster = new_cluster()
     gateway = warm_gateway(cluster, new_gateway, "--timeout", 2)
@@ -70,5 +105,6 @@ def test_no_command_takes_effect_after_one_that_has_not(new_cluster, new_gateway
     assert wire.read().code in ("UNKNOWN", "REFUSED")
     cluster.resume(0, 1, 2)
     reader = warm_gateway(cluster, new_gateway, *PATIENTLY).wire()
-    stored = [value == "sold" for value in reader.pipeline(*(("GET", each) for each in keys))]
-    assert stored == sorted(stored, reverse=True) and not stored[-1]
+    # The last first, since a batch that is in doubt may take effect between two reads.
+    stored = [value == "sold" for value in reader.pipeline(*(("GET", each) for each in reversed(keys)))]
+    assert stored == sorted(stored) and not stored[0]

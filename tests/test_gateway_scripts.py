@@ -97,5 +97,5 @@ def test_scripts_at_two_gateways_are_atomic_over_groups(spread, new_gateway, key
                   redis.call('set', KEYS[1], sent)
                   return {sent, redis.call('decr', KEYS[2])}"""
     with ThreadPoolExecutor(4) as pool:
-        replies = pool.map(lambda each: each.wire().pipeline(*[("EVAL", transfer, 2, *keys)] * 10), gateways * 2)
+        replies = pool.map(lambda each: each.wire().insist(("EVAL", transfer, 2, *keys), 10), gateways * 2)
     assert sorted(sum(replies, [])) == [[sent, -sent] for sent in range(1, 41)]

@@ -16,7 +16,7 @@ def test_workers_at_two_gateways_each_get_a_count_of_their_own(cluster, new_gate
     def work(number):
         wire, add = gateways[number % 2].wire(), ("INCR", key)
         counts = [wire.pipeline(MULTI, add, ("EXPIRE", key, 9000), EXEC)[-1][0] for _ in range(4)]
-        return [*counts, wire(*add), *wire.pipeline(*[add] * 5)]
+        return [*counts, *wire.insist(add, 1), *wire.insist(add, 5)]
 
     with ThreadPoolExecutor(25) as pool:
         counts = [count for some in pool.map(work, range(25)) for count in some]

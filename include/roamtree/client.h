@@ -417,6 +417,7 @@ class Client {
   class Impl;
   friend struct GivingUp;
   friend struct RequestDates;
+  friend class StampedLookups;
 
   std::unique_ptr<Impl> impl_;
 };

@@ -128,6 +128,9 @@ inline constexpr FeatureLevel kScouts{9};
 // A step may keep its key's expiry time, or expect one (roamtree/steps.h).
 inline constexpr FeatureLevel kExpirySteps{10};
 
+// A flat lookup may ask for its leaf's stamp (client/stamped_lookups.h).
+inline constexpr FeatureLevel kStamps{10};
+
 // The request ID table has generations, is changed in place, and may take more of a slice
 // (group/id_generations.h).
 inline constexpr FeatureLevel kIdGenerations{5};

@@ -256,6 +256,7 @@ Result FlatCalls::result_of(const FlatSlot& slot, const net::FlatAnswer& answer)
     return result;
   }
   if (answer.value) result.value.emplace(*answer.value);
+  result.count = answer.stamp;
   if (answer.hold.expiry_ms != tree::kNoExpiry) {
     result.expires_at = expires_at(answer.hold.expiry_ms);
     result.ttl = engine_.time_left(answer.hold, slot.section->to.at);

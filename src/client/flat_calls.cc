@@ -70,6 +70,12 @@ bool FlatCalls::start_lookup(std::string_view key, Timeout timeout, Client::Call
   return is_key(key) && start({.key = key}, timeout, done) != nullptr;
 }
 
+bool FlatCalls::start_stamped_lookup(std::string_view key, Timeout timeout,
+                                     Client::Callback& done) {
+  return engine_.directory_.get().feature_level() >= raw(kStamps) && is_key(key) &&
+         start({.limit = 1, .key = key}, timeout, done) != nullptr;
+}
+
 bool FlatCalls::start_scan(const ScanOptions& options, Client::Callback& done) {
   if (!are_scan_bounds(options.from, options.to) || !is_below(options.from, options.to) ||
       options.limit > FlatCall::kMostSize) {

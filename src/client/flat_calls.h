@@ -46,6 +46,7 @@ class FlatCalls {
 
   // Each takes `done` and returns true, unless the call must be an object from the start.
   bool start_lookup(std::string_view key, Timeout timeout, Client::Callback& done);
+  bool start_stamped_lookup(std::string_view key, Timeout timeout, Client::Callback& done);
   bool start_scan(const ScanOptions& options, Client::Callback& done);
   bool start_write(pb::Write::Kind kind, std::string_view key, std::string_view value,
                    const WriteOptions& options, Client::Callback& done);

@@ -126,6 +126,13 @@ TEST_F(Flat, BelowTheirFeatureLevelCallsAreContinuations) {
   EXPECT_THAT(network.headers, IsEmpty());
 }
 
+TEST_F(Flat, ALookupGetsTheStampOfItsAnswer) {
+  engine.get_stamped("a", {}, keep());
+  answer(sent().at(0), {.value = "v", .stamp = 77});
+  EXPECT_EQ(results.at(0).value, "v");
+  EXPECT_EQ(results.at(0).count, 77);
+}
+
 TEST_F(Flat, ALoserLearnsOfTheHoldThatStoodInItsWay) {
   engine.insert("a", "mine", {.make_request_id = true}, keep());
   const Sent attempt = sent().at(0);

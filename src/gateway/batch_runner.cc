@@ -7,21 +7,34 @@
 namespace roamtree::gateway {
 namespace {
 
-// A batch of reads is logged, so it can fail where they would not, as on full disks. It gets only
-// one part in this many of the time.
+// A batch of reads can fail where its first would not. It gets only one part in this many of the
+// time.
 constexpr int kSharesOfTimeForReads = 4;
 
 size_t part_of_step(const Operation& batch, size_t index) {
   return std::ranges::upper_bound(batch.part_ends, index) - batch.part_ends.begin();
 }
 
+bool has_only_lookups(const Operation& batch) {
+  return batch.steps.size() == batch.part_ends.size() &&
+         std::ranges::all_of(batch.steps, [](const AtomicStep& step) {
+           return step.kind == AtomicStep::Kind::kGet;
+         });
+}
+
 }  // namespace
 
 void BatchRunner::start(Call batch, Duration timeout, Client::Callback done) {
   const Instant now = clock_.now();
-  const size_t parts = now < rests_until_ ? 1 : uncontended_parts(*batch.operation);
-  attempt(std::make_shared<Run>(Run{std::move(batch), timeout, now + timeout, std::move(done)}),
-          parts);
+  const auto run =
+      std::make_shared<Run>(Run{std::move(batch), timeout, now + timeout, std::move(done)});
+  const Operation& whole = *run->batch.operation;
+  if (now < rests_until_) return attempt(run, 1);
+  if (!has_only_lookups(whole)) return attempt(run, uncontended_parts(whole));
+  reader_.start(whole.steps, timeout / kSharesOfTimeForReads, [this, run, &whole](Result result) {
+    if (result.outcome == Outcome::kNo) return attempt(run, uncontended_parts(whole));
+    conclude(run, whole.part_ends.size(), /*writes=*/false, std::move(result));
+  });
 }
 
 size_t BatchRunner::uncontended_parts(const Operation& batch) const {

@@ -8,6 +8,8 @@
 // Writes across groups that share a key wait for each other, which is far slower than plain writes
 // to it. So a batch stops short of the first part that would contend with another of this
 // gateway's.
+//
+// A batch of lookups needs no `atomic`, unless their leaves keep changing (ordered_reader.h).
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -16,12 +18,14 @@
 
 #include "base/clock.h"
 #include "gateway/call.h"
+#include "gateway/ordered_reader.h"
 
 namespace roamtree::gateway {
 
 class BatchRunner {
  public:
-  BatchRunner(const Clock& clock, MakeCall make) : clock_(clock), make_(std::move(make)) {}
+  BatchRunner(const Clock& clock, MakeCall make)
+      : clock_(clock), make_(std::move(make)), reader_(clock, make_) {}
 
   // The result's `count` is the number of parts that it covers, and its outcome is then kDone or
   // kUnknown. If that is zero, it is the first part's own result.
@@ -48,6 +52,7 @@ class BatchRunner {
 
   const Clock& clock_;
   const MakeCall make_;
+  OrderedReader reader_;
   // The keys of the attempts that are running, by their hashes.
   absl::flat_hash_map<size_t, Users> users_;
   // After an attempt has found no service, commands run by themselves until then.

@@ -34,6 +34,11 @@ class BatchRunnerTest : public testing::Test, private Clock {
     attempt.done(std::move(result));
     return keys;
   }
+  // The lookups of these batches get no stamps.
+  void start_logged_reads(std::initializer_list<const char*> batches) {
+    for (const char* keys : batches) start(kGet, keys);
+    while (attempts.front().call.kind == kLookups) answer();
+  }
   Instant now() const override { return time; }
   WallTime wall() const override { return {}; }
 
@@ -73,26 +78,40 @@ TEST_F(BatchRunnerTest, NothingIsTriedAfterAWriteThatMayYetTakeEffect) {
   EXPECT_EQ(results.at(0).count, 2);
 }
 
-TEST_F(BatchRunnerTest, ReadsThatCannotBeLoggedAreMadeByThemselves) {
+TEST_F(BatchRunnerTest, LookupsThatAreServedInOrderAreNotLogged) {
   start(kGet, "ab");
+  for (int round = 0; round < 2; round++) {
+    EXPECT_EQ(attempts.at(0).call.kind, kLookups);
+    answer();
+  }
+  EXPECT_EQ(results.at(0).count, 2);
+}
+
+TEST_F(BatchRunnerTest, ReadsThatCannotBeLoggedAreMadeByThemselves) {
+  start_logged_reads({"abcd"});
   answer({.outcome = kUnknown});
   EXPECT_EQ(answer(), "a");
   EXPECT_TRUE(results.at(0).ok());
   start(kGet, "cd");
   EXPECT_EQ(answer(), "c");
   time += 10s;
-  start(kGet, "ef");
-  EXPECT_EQ(answer(), "ef");
+  start_logged_reads({"efgh"});
+  EXPECT_EQ(answer(), "efgh");
 }
 
 TEST_F(BatchRunnerTest, ABatchStopsShortOfAKeyThatItWouldContendFor) {
-  start(kGet, "rs");
-  start(kGet, "sr");
+  start_logged_reads({"rstu", "utsr"});
   start(kPut, "abrc");
-  start(kGet, "xyaz");
-  for (const char* keys : {"rs", "sr", "ab", "xy"}) EXPECT_EQ(answer(), keys);
+  for (const char* keys : {"rstu", "utsr", "ab"}) EXPECT_EQ(answer(), keys);
   start(kPut, "abrc");
   EXPECT_EQ(answer(), "abrc");
+}
+
+TEST_F(BatchRunnerTest, SoDoesOneOfReadsThatMustBeLogged) {
+  start(kPut, "ab");
+  attempts.pop_front();
+  start_logged_reads({"xyaz"});
+  EXPECT_EQ(answer(), "xy");
 }
 
 }  // namespace

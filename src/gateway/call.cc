@@ -85,6 +85,12 @@ void make_call(Client& client, Call call, Timeout timeout, Client::Callback done
     case Call::Kind::kAtomic:
       return client.atomic(call.operation->steps, options_like<AtomicOptions>(write),
                            std::move(done));
+    case Call::Kind::kLookups:
+      // The callback keeps them alive.
+      return call.operation->lookups->start(
+          client, timeout, [operation = call.operation, done = std::move(done)](Result result) {
+            done(std::move(result));
+          });
     case Call::Kind::kBatch:
     case Call::Kind::kTransaction:
     case Call::Kind::kOther:

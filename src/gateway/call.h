@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/keys.h"
+#include "client/stamped_lookups.h"
 #include "gateway/view.h"
 #include "roamtree/client.h"
 
@@ -50,6 +51,8 @@ struct Operation {
   std::vector<std::string> keys_in_order;
   Body body;
   std::vector<std::shared_ptr<WatchedKey>> watched;
+  // For kLookups.
+  std::shared_ptr<StampedLookups> lookups;
   // For kOther. Of the options, it uses the request ID, the timeout and `should_give_up`.
   std::function<void(Client&, const WriteOptions&, Client::Callback)> make;
 };
@@ -65,6 +68,7 @@ struct Call {
     kAtomic,
     kBatch,
     kTransaction,
+    kLookups,
     kOther
   };
 

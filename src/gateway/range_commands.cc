@@ -55,7 +55,11 @@ Job take(Arguments& arguments, Context& /*context*/) {
     client.take(bounds.from, bounds.to, options_like(write, TakeOptions{.limit = limit}),
                 std::move(done));
   };
-  return job_of({.range = bounds.keys(), .writes_range = true, .peers_in_range = "take", .rows = limit, .make = make},
+  return job_of({.range = bounds.keys(),
+                 .writes_range = true,
+                 .peers_in_range = "take",
+                 .rows = limit,
+                 .make = make},
                 render_rows);
 }
 

@@ -39,7 +39,8 @@ int guard_match(lua_State* lua) {
   const std::string_view text = text_at(lua, 1);
   const lua_Integer length = std::ssize(text);
   const lua_Integer start = luaL_optinteger(lua, 3, 1);
-  const lua_Integer skipped = std::clamp<lua_Integer>(start < 0 ? length + start : start - 1, 0, length);
+  const lua_Integer skipped =
+      std::clamp<lua_Integer>(start < 0 ? length + start : start - 1, 0, length);
   return call_guarded_if(lua, has_cheap_pattern(lua, text.substr(skipped)));
 }
 
@@ -49,8 +50,8 @@ int guard_gmatch(lua_State* lua) {
 
 int guard_gsub(lua_State* lua) {
   const double steps_to_replace = lua_type(lua, 3) == LUA_TSTRING ? length_at(lua, 3) : 0;
-  return call_guarded_if(
-      lua, has_cheap_pattern(lua, text_at(lua, 1)) && length_at(lua, 1) * steps_to_replace <= kMaxPatternSteps);
+  return call_guarded_if(lua, has_cheap_pattern(lua, text_at(lua, 1)) &&
+                                  length_at(lua, 1) * steps_to_replace <= kMaxPatternSteps);
 }
 
 // Lua also takes a pattern for plain text if it has nothing special before its first zero byte.

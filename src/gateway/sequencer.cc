@@ -206,9 +206,9 @@ bool Sequencer::admit_write(Waiting& waiting) {
   };
   const Instant safe_from = waiting.has_taken_place ? waiting.date.latest - kLateAfter : kNever;
   // Once it has its place, later calls wait for it.
-  const bool is_too_late = has_its_place(waiting) ? writes_.at(waiting.origin.number).is_overtaken
-                                                  : is_overtaken(waiting.origin.connection,
-                                                                 waiting.call, waiting.date);
+  const bool is_too_late =
+      has_its_place(waiting) ? writes_.at(waiting.origin.number).is_overtaken
+                             : is_overtaken(waiting.origin.connection, waiting.call, waiting.date);
   const Presence::Verdict verdict =
       is_too_late ? kRefuse : presence.judge_write(now, held_for, safe_from, is_used_since);
   if (verdict == kBegin || verdict == kRefuse)

@@ -117,7 +117,9 @@ Progress BatchRunner::read(const BatchedCall& call, tree::Place place) {
   if (place.leaf == nullptr) return Progress::kNeedsNode;
   const net::CallSection& section = call.from->section;
   if (open_.confirms_all && !is_confirmed(*call.from)) return Progress::kNeedsTime;
-  if (!call.from->is_confirmed && is_due_offer(section, *place.leaf)) return Progress::kNeedsOffer;
+  if (!call.from->is_confirmed && !call.flat.wants_stamp() && is_due_offer(section, *place.leaf)) {
+    return Progress::kNeedsOffer;
+  }
   net::AnswerWriter* answers = nullptr;
   if (is_confirmed(*call.from)) {
     end_provisional_answers();

@@ -24,14 +24,17 @@ AnswerWriter::AnswerWriter(std::string& fields, const AnswerHeader& header)
 
 void AnswerWriter::add(const FlatAnswer& answer) {
   const bool has_hold = answer.hold.expiry_ms != 0;
+  const bool has_stamp = answer.stamp != 0;
   const std::string_view value = answer.value.value_or("");
   const AnswerHead head{.call = answer.call,
                         .value_size = static_cast<uint32_t>(value.size()),
                         .status = static_cast<uint8_t>(answer.status),
                         .flags = static_cast<uint8_t>((answer.value ? AnswerHead::kHasValue : 0) |
-                                                      (has_hold ? AnswerHead::kHasHold : 0))};
+                                                      (has_hold ? AnswerHead::kHasHold : 0) |
+                                                      (has_stamp ? AnswerHead::kHasStamp : 0))};
   fields_->append(bytes_of(head));
   if (has_hold) fields_->append(bytes_of(answer.hold));
+  if (has_stamp) fields_->append(bytes_of(answer.stamp));
   if (!value.empty()) fields_->append(value);
 }
 

@@ -58,16 +58,20 @@ struct FlatAnswer {
   std::optional<std::string_view> value;
   // All zero unless the value expires.
   HoldTimes hold;
+  // For a lookup that has asked, or zero. Two answers with one stamp were read from one leaf, which
+  // did not change between them.
+  uint64_t stamp = 0;
 
   bool operator==(const FlatAnswer&) const = default;
 };
 
 namespace layout {
 
-// Every answer begins with this. HoldTimes may follow, and then the value.
+// Every answer begins with this. HoldTimes and a stamp may follow, and then the value.
 struct [[gnu::packed]] AnswerHead {
   static constexpr uint8_t kHasValue = 1 << 0;
   static constexpr uint8_t kHasHold = 1 << 1;
+  static constexpr uint8_t kHasStamp = 1 << 2;
 
   uint64_t call;
   uint32_t value_size;
@@ -133,8 +137,10 @@ class AnswerReader {
     std::string_view value;
     Head head;
     answer.hold = {};
+    answer.stamp = 0;
     if (!take_flat(from, head) ||
         ((head.flags & Head::kHasHold) != 0 && !take_flat(from, answer.hold)) ||
+        ((head.flags & Head::kHasStamp) != 0 && !take_flat(from, answer.stamp)) ||
         !take_view(from, head.value_size, value)) {
       return false;
     }

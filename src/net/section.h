@@ -73,7 +73,7 @@ struct FlatCall {
   Kind kind = Kind::kLookup;
   bool if_present = false;
   bool return_previous = false;
-  // For a scan. Zero for all rows.
+  // For a scan, zero for all rows. For a lookup, one to ask for a stamp (answer_section.h).
   uint16_t limit = 0;
   // A reverse scan begins at the gap before it.
   std::string_view key;
@@ -91,6 +91,7 @@ struct FlatCall {
 
   bool is_write() const { return kind >= Kind::kPut; }
   bool is_scan() const { return kind == Kind::kScan || kind == Kind::kReverseScan; }
+  bool wants_stamp() const { return kind == Kind::kLookup && limit != 0; }
   std::string_view bound() const { return value; }
   Position position() const { return {key, kind == Kind::kReverseScan}; }
   pb::Write::Kind write_kind() const {

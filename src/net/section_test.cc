@@ -132,7 +132,7 @@ TEST(Section, UnknownKindsAndFlagsAreMalformed) {
 TEST(AnswerSection, AnswersAreReadAsTheyWereWritten) {
   const FlatAnswer absent{.call = 1, .status = pb::Reply::NO};
   const FlatAnswer empty{.call = 2, .value = ""};
-  const FlatAnswer held{.call = 3, .value = "held", .hold = {10, 9, 8, -7}};
+  const FlatAnswer held{.call = 3, .value = "held", .hold = {10, 9, 8, -7}, .stamp = 6};
   std::string fields;
   AnswerWriter writer(fields, {});
   for (const FlatAnswer& answer : {absent, held, empty}) writer.add(answer);
