@@ -74,3 +74,8 @@ These are cores of 4 in the first run at 4.5M, on the median machine of each kin
 - A leader that served 367,000 calls a second was under 80% busy, and the median one served 105,000 at 68%. So most of a leader's time is spent on turns, packets and cold keys, whatever it serves.
 
 **The wrong guess** was that halving the cost of a call would about double what is borne. On one machine the usual path was measured, and the fleet spends its bad seconds off that path.
+
+## The second fleet
+
+The questions: do [flat waiting](../flat-waiting.md), [leaders that leave starved machines](../starved-leaders.md) and a longer gap end the collapse?
+Are [convoys](convoys-on-one-machine.md) better than gaps at full size? Do the spinner and the sending thread pay?
