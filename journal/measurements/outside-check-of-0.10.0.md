@@ -16,6 +16,19 @@ The check can now exit with 0: the waits that I3 itself makes exceptions for are
 
 The rates were 3,000 or 4,000 calls a second. The simulator passed 260 new seeds, from 65100001 and 65200001.
 
+## On the last code
+
+Six more runs passed. Those of e1801191 had three cores.
+
+| Run | Commit | Seed | Calls | Faults |
+|---|---|---|---|---|
+| Cuts, kills, pauses and relays | 36c9d68f | 920779 | 512,360 | 7 |
+| A rolling upgrade from 0.8.0 | 36c9d68f | 142997 | 350,729 | 13 |
+| Relays, stalls and `storm`, with TLS | 36c9d68f | 426162 | 1,574,873 | 88 |
+| A rolling upgrade from 0.8.0 | e1801191 | 67431 | 218,319 | 13 |
+| Cuts, kills, pauses and relays | e1801191 | 374680 | 294,980 | 7 |
+| `hurricane` and `storm`, with changes of topology | e1801191 | 390942 | 455,074 | 56 |
+
 ## Why exit code 3 is gone
 
 The run `limits` provokes two waits that the manual admits, so `all` could never do better than 3, and a person had to read that only those were listed.
@@ -23,7 +36,7 @@ Only two faults may wait, and only with the keys of the groups that have the fai
 
 ## What reading found
 
-The sampled trace, the judging of a link's queue, flat waiting and the waits for slow disks were read for ways to lose a write. None was found.
+The sampled trace, the judging of a link's queue, flat waiting, the looking ahead of replicas, scouts and the waits for slow disks were read for ways to lose a write. None was found.
 
 Running the original reproduction of [links that gave up before a smaller packet size was tried](../bugs/limits-met-at-run-time.md) showed that its fix missed running servers. Its own test had set the kernel's switch first.
 One greedy client of a gateway still gets the others refused on a narrow link, and sales whose shared key is not first still collapse.
