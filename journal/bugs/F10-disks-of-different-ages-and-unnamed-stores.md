@@ -31,9 +31,10 @@ That was built for a server that is in no group of keys, and made its story pass
 A rescue could be exempted, but the cost is general. The running servers cannot tell the bug from a power cut after a machine has died and been replaced, so each such cut would stop the cluster until that machine is drained or forgotten, which takes an hour.
 And once it is forgotten it is an unknown server, so the wait would only put the same loss off.
 
-**It is back now,** since an operator who is told whom the cluster waits for can act, and one who is not cannot. A group that has been through a rescue since its start is exempt. The cost stands: a power cut to all within an hour of a machine's death needs `--trust-disk`, or an empty server at its address.
+It was built a second time, with rescues exempt (9f844594), and taken out again. In 7 of 4,096 simulated runs a machine had died and been replaced before a power cut to all, and the cluster then stayed down.
+That needs no old disk, so it is far likelier than the loss, and those runs rightly demand service.
 
-**Tests.** `ColdStart.AMoveThatOnlyADeadServerKnowsOfIsFound` was expected to fail. `UnknownWitness.*` has the late servers, and one expected failure, `KnownIssueAMoveThatOnlyALaterServerKnowsOfIsFound`. `OneThatWasListedAndStaysDownIsWaitedFor` was another.
+**Tests.** `ColdStart.AMoveThatOnlyADeadServerKnowsOfIsFound` was expected to fail. `UnknownWitness.*` has the late servers, and two expected failures: `KnownIssueAMoveThatOnlyALaterServerKnowsOfIsFound`, and `KnownIssueOneThatWasListedAndStaysDownIsWaitedFor` for the listed server, which can be fixed and is open.
 
 **Replaced tests.** These demanded service in the very state that cannot be told from the bug's.
 

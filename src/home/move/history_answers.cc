@@ -53,17 +53,6 @@ Coverage HistoryAnswers::coverage(const pb::Directory& directory, GroupId own,
   return coverage;
 }
 
-void Coverage::await_spare_servers(const pb::Directory& directory) {
-  for (const PeerId server : unheard) {
-    const auto gives_it_keys = [&](const pb::Directory::Group& listed) {
-      return GroupId{listed.id()} != kTopGroup && balance::names(listed, server);
-    };
-    if (std::ranges::any_of(directory.groups(), gives_it_keys)) continue;
-    is_enough = false;
-    awaited.push_back(server);
-  }
-}
-
 // Fewer voters may be missing than a committed entry has copies. The voters are those
 // of the best log, since the directory also lists a newcomer that has nothing yet.
 bool HistoryAnswers::has_majority(const pb::Directory::Group& listed,

@@ -19,9 +19,6 @@
 namespace roamtree::home {
 
 struct Coverage {
-  // A server that is listed in no group of keys may have joined one since an old directory.
-  void await_spare_servers(const pb::Directory& directory);
-
   // Every other group is covered.
   bool is_enough = false;
   // The servers of the groups for which neither their leader nor all of those have answered.

@@ -41,7 +41,6 @@ std::string went_back_command() {
 Instant HistoryCheck::turn(const ServerParts& server, Instant now) {
   if (group_.id() == kTopGroup) return kNever;
   if (planted(Bug::kServeUncheckedKeys)) replica_.set_warm();
-  if (group_.is_frozen() && !std::exchange(was_rescued_, true)) reviewed_for_.reset();
   if (nonce_ == 0) begin_round(server.random);
   if (std::exchange(led_last_turn_, replica_.leads()) != replica_.leads()) {
     sweeps_ = 0;
@@ -150,7 +149,6 @@ void HistoryCheck::review(const ServerParts& server, Instant now) {
   const std::pair conditions(directory.version(), majority_counts);
   if (std::exchange(reviewed_for_, conditions) == conditions) return;
   coverage_ = answers_.coverage(directory, group_.id(), majority_counts);
-  if (!was_rescued_) coverage_.await_spare_servers(directory);
   if (began_cold_) coverage_.open.insert(coverage_.unheard.begin(), coverage_.unheard.end());
   if (replica_.is_warm() || !coverage_.is_enough) return;
   RT_REACHED_IF("history: a cold group did without some answers", !coverage_.open.empty());

@@ -27,8 +27,7 @@
 //
 // So a dead server stops nothing if the other members of its groups have recovered. Otherwise their
 // disks may be old too, and a cold group waits until it returns, the operator vouches for those
-// disks or one of its own, or those groups are rescued. It also waits for a listed server that is
-// in no group of keys, since the directory may be old too.
+// disks or one of its own, or those groups are rescued.
 //
 // The questions go on once the replica is warm, until every server has answered; or, if it began
 // warm, that server's groups' leaders have. And a target repeats test 1 in its every answer to a
@@ -90,8 +89,6 @@ class HistoryCheck {
   replica::Replica& replica_;
   const group::Group& group_;
   const bool began_cold_ = !replica_.is_warm();
-  // The operator has then given up whatever the silent servers may know.
-  bool was_rescued_ = false;
 
   // Names the present round. Zero before the first.
   uint64_t nonce_ = 0;
