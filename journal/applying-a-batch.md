@@ -63,6 +63,9 @@ The trace shows no wait at a gate there. The one home's core is full: a third of
 
 ## Request IDs, and slices
 
+Four servers, 16 direct clients, a gap of 5 ms and 3 million keys bore 850,000 a second of plain `onsale`, which was the most that was tried. With holds and IDs they bore 550,000, and not 700,000. These are single runs of 5 s.
+At 550,000 a call cost the servers 4.9 µs with them, and 4.1 without. So the aim of 70% is not shown.
+
 A record costs about 700 ns more than a session's, mostly for a leaf of the open [generation](id-generations.md) that has left the cache, and for its splits. A slice holds 1 MiB of records, and a range that has been hot for minutes has a hundred times that.
 
 | Option | Why it was not built |
