@@ -1,8 +1,8 @@
 # Flat calls on the fleet
 
-**Flat calls alone do not raise what the fleet bears by much: about 4.5M a second for a short while, against 3M at most.** At 3M their median is half of 0.8.0's on the same machines.
-At 4.5M relays are half busy and leaders two thirds, but from 5M the cluster collapses, and after minutes of that it stays slow.
-What stands in the way is coordination: queued calls cost their clients twice as much, ranges move all the time, and leaders stay on starved machines.
+**Release 0.10.0 bore 5M calls a second for 65 s on a fleet where 0.8.0 failed calls at 3M.** At 6M it failed 11,605 calls of 390M. In runs of 12 s it bore 7.5M, and 0.8.0 bore 4.5M.
+Flat calls alone did not do that: on a first fleet they collapsed at 5M, since queued calls cost their clients twice as much, ranges moved all the time, and leaders stayed on starved machines.
+What stands in the way now is openings, the loss of a zone, and appends. Convoys were no better than a gap of 8 ms.
 [The table before](where-the-time-goes.md) has the terms and the limit, which is 12M.
 
 ## The question
@@ -79,3 +79,76 @@ These are cores of 4 in the first run at 4.5M, on the median machine of each kin
 
 The questions: do [flat waiting](../flat-waiting.md), [leaders that leave starved machines](../starved-leaders.md) and a longer gap end the collapse?
 Are [convoys](convoys-on-one-machine.md) better than gaps at full size? Do the spinner and the sending thread pay?
+
+It was held for 24 minutes. It was quieter than the first: its hosts took 43 of the 400 cores under the floor. **So the two fleets cannot be compared, and the gain of each change by itself was not measured here.** No answer was wrong.
+
+### Convoys, the spinner and the sending thread
+
+This build (0b0d965b) could switch each of them. It had 20 relays, fixed. Each row is one run of 12 s, in this order, and no call failed in any.
+
+| Calls pass by | Offered | p50 | p99 | Servers' µs for a call |
+|---|---|---|---|---|
+| A gap of 8 ms | 3M | 31 / 38 | 82 / 88 | 22 |
+| The same | 4.5M | 34 / 40 | 108 / 111 | 16 |
+| Convoys, with one usual relay | 4.5M | 43 / 44 | 111 / 116 | 15 |
+| The gap | 6M | 44 / 51 | 287 / 275 | 13 |
+| Convoys | 6M | 48 / 49 | 129 / 129 | 12 |
+| The gap, and no spinner | 6M | 40 / 46 | 137 / 139 | 10 |
+| Convoys, by whichever relay asks next | 6M | 44 / 46 | 164 / 166 | 12 |
+| The gap | 6M | 38 / 45 | 111 / 118 | 13 |
+| Convoys, and no spinner | 6M | 52 / 52 | 181 / 176 | 10 |
+| The gap, and neither spinner nor sending thread | 6M | 38 / 44 | 100 / 105 | 9 |
+| The gap, and all clients start at once | 3M | 29 / 37 | 62 / 68 | 22 |
+
+Two runs of the same thing differ by more than the designs do. Convoys had the worse median, and no clearly better tail, so the gap stays.
+Without the spinner and the sending thread the servers spent a quarter less, and nothing was slower. That is one run, and both are still in the release.
+
+### The release, beside 0.8.0
+
+These are of e1801191, with nothing fixed by hand. Each row is one run with new clients, in this order. Each build began with a new load.
+
+| Build | Offered | Seconds | Served | p50 | p99 | Failed calls |
+|---|---|---|---|---|---|---|
+| 0.10.0; all clients start at once | 3M | 10 | All | 27 / 32 | 83 / 89 | 0 |
+| | **5M** | 65 | All | 31 / 36 | 100 / 102 | **0** |
+| | 6M | 65 | 6.0M | 34 / 38 | 147 / 145 | 11,605, refused at 7 of the 40 client machines |
+| | 7.5M | 12 | 7.47M | 43 / 47 | 275 / 247 | 0 |
+| `drop` | 6M | 16 | | 33 / 38 | 871 / 575 | 3,557. The opening's seconds had a p99 of up to 1,529 |
+| `--holds --request-ids` | 4.2M | 12 | All | 34 / 44 | 267 / 230 | 0 |
+| `uniform` | 1.5M | 12 | 1.5M | 31 / 36 | 247 / 237 | 2,620 |
+| `append` | 600,000 | 10 | 561,000 | 263 / 1,154 | 1,646 / 2,280 | 0, with 30 moves a second |
+| Profiled | 9M | 12 | 8.4M | 90 / 95 | Timed out | 8.3M |
+| A zone is killed | 6M | 18 | 5.95M | 49 / 55 | 1,420 / 797 | 477,000, and slow for all ten seconds that were left |
+| The floor | 6M; 9M | 10 | | 26; 43 | 120; 220 | |
+| 0.8.0 | 3M | 65 | 3.0M | 35 / 38 | 386 / 240 | 242,000, and 1.2M in the warm-up |
+| | 4.5M | 12 | 4.48M | 36 / 40 | 447 / 318 | 0 |
+| | 6M | 12 | 5.4M | 75 / 76 | Timed out | 7.5M |
+
+0.8.0's long run was its first after the load, and its first three seconds timed out. So it may bear more than 3M here once it is warm; that was not run for 65 s.
+The slowest calls of the long runs came in their openings: 1.9 s at 5M, and a timeout at 6M. The p99 at 6M is 1.2 times the floor's, and three times the limit of 50 ms.
+
+| Phase | Half of the client machines | 90% | The last | Why it was last |
+|---|---|---|---|---|
+| The load, in seconds: 0.10.0; 0.8.0 | 58; 50 | 60; 54 | 66; 60 | Not sampled |
+| p99 at 6M | 137 | 147 | 353 | The last two lost 2.0 and 2.5 cores to their hosts, and the median machine 0.1 |
+
+| Cores of 4 at 6M, on the median machine | Our processes | Outside | Taken by the host | Waiting for the disk | Idle | Its loop is busy at 6M; 7.5M; 9M |
+|---|---|---|---|---|---|---|
+| 27 with a leader | 1.5 | 0.8 | 0.1 | 0.2 | 1.2 | 59%; 67%; **81%** |
+| 20 with a relay | 1.4 | 1.3 | 0.2 | 0.1 | 1.0 | 62%; 73%; **82%** |
+| 13 with only followers | 0.7 | 0.5 | 0.8 | 0.3 | 1.4 | 29% at each |
+| 40 with clients | 0.7 | 0.4 | 0.1 | 0 | 2.6 | |
+
+| Where a call waited at 6M, at one client machine; mean ms | In its client | Between client and relay, both ways | In the relay, both ways | Between relay and home, both ways | For a majority, or the log | For its answer's packet |
+|---|---|---|---|---|---|---|
+| A read | 3.0 | 7.6 | 6.6 | 8.9 | 8.8 | 0.2 |
+| A write | 2.3 | 7.2 | 6.6 | 8.7 | 10.3 | 2.8 |
+
+| µs for a call, with 9M offered | In all | Of which |
+|---|---|---|
+| Client | 6.3 | The engine 1.6, routes 1.2, the benchmark 1.0, the kernel 0.9 |
+| Relays | 2.9 | The kernel 0.7, spinning 0.5, TLS 0.3, following 0.3, links 0.3 |
+| Leaders | 4.8 | The kernel 1.1, spinning 0.7, Raft and checkpoints 0.5, reading 0.5, applying 0.3, encoding 0.3, TLS 0.2 |
+| Followers | 2.7 | The kernel 1.1, applying 0.4, Raft and checkpoints 0.4 |
+
+At 6M no loop is full, and a call's time goes to gaps and round trips. The bad seconds set what is borne, so they come next: an opening, a lost zone, and the moves that appends and request IDs cause.
