@@ -2,8 +2,8 @@
 
 **Decision.** Consecutive commands of a pipeline become the steps of one `atomic`, and each gets its own result from that.
 If a step fails, the commands before it are run, and the rest wait again. A batch stops short of a second write to one key,
-and of a key that another batch of the gateway contends for. A pipeline of `SET`s is about 30 times as fast as before, and one of `GET`s 7 to 16 times.
-**The aim of a third of Redis's rate is missed:** `SET` has a fifth to a third, and `GET` a twentieth to an eighth.
+and of a key that another batch of the gateway contends for. A batch of reads is [not logged](#reads-that-are-not-logged), but ordered by its leaves' stamps.
+A pipeline of `SET`s is about 30 times as fast as before. **The aim of a third of Redis's rate is not shown:** `SET` had a fifth to a third, and `GET` a twentieth to an eighth while it was logged. Stamps have not been measured.
 
 ## The problem
 
@@ -21,7 +21,7 @@ By default a connection ran one command at a time, so a pipeline gained nothing,
 
 ## Figures
 
-Thousands of commands a second, from `redis-benchmark -P 100 -t set,get -r KEYS`: the least and the most of three alternating runs.
+These are from before stamps. Thousands of commands a second, from `redis-benchmark -P 100 -t set,get -r KEYS`: the least and the most of three alternating runs.
 Three servers, the gateways, Redis 7.0 with `appendfsync always` and the client shared eight cores of a machine that was otherwise busy.
 
 | Keys | Connections | | 0.8.0 | Batches | `--overlap all` | Redis |
