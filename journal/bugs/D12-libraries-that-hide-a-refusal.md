@@ -1,6 +1,6 @@
 # D12: two libraries hid the gateway's refusals
 
-**Status: fixed.** [Transactions and scripts](gateway-transactions.md) now run, so both refusals are gone. `tests/test_redis_libraries.py` has both libraries. What follows tells of the code before that.
+**Status: fixed.** [Transactions and scripts](../gateway-transactions.md) now run, so both refusals are gone. `tests/test_redis_libraries.py` has both libraries. What follows tells of the code before that.
 
 ## How it showed
 
