@@ -171,20 +171,6 @@ struct ScanOptions {
   Timeout timeout;
 };
 
-// The keys that are `prefix` followed by each number from `first` to `last`, both included. A
-// number takes `width` bytes, with zeros before it: {"row-a/", 1, 20, 2} is "row-a/01" to
-// "row-a/20".
-struct Span {
-  std::string prefix;
-  uint64_t first = 0;
-  uint64_t last = 0;
-  uint32_t width = 0;
-  // The numbers are binary, most significant byte first, and not decimal.
-  bool big_endian = false;
-
-  bool operator==(const Span&) const = default;
-};
-
 // The most spans in a claim, the most keys in all of them, and the most keys that it inserts.
 inline constexpr uint32_t kMaxSpans = 4096;
 inline constexpr uint32_t kMaxSpanKeys = 262'144;
@@ -216,6 +202,9 @@ struct ClaimOptions {
   std::optional<RequestId> request_id;
   Timeout timeout;
   bool make_request_id = false;
+  // Takes the first absent keys of the spans, whether or not they are neighbours, as for general
+  // admission. It cannot be combined with `leave_no_single`.
+  bool apart = false;
 };
 
 struct TakeOptions {
@@ -351,9 +340,13 @@ class Client {
   // each call's token to the next, which waits for changes.
   Watched watch(WatchOptions options);
   // Says that a range is about to be busy. Its rows are spread over the servers, and stay so for
-  // `length` even if no traffic comes. Sets `count` to their number.
+  // `length` even if no traffic comes. Sets `count` to their number. It is a definite no if the
+  // range has no rows, or if some could not be moved.
   Result prepare(std::string from, std::string to, std::chrono::milliseconds length,
                  ReadOptions options = {});
+  // The same for the keys of a claim's spans, though none exists yet.
+  Result prepare_spans(std::vector<Span> spans, std::chrono::milliseconds length,
+                       ReadOptions options = {});
   // A lookup that also reports the path that it took.
   Explanation explain_get(std::string key, ReadOptions options = {});
   // kDone if a server of the cluster has answered within the last second, or does so in time;
@@ -377,6 +370,8 @@ class Client {
   void count(std::string from, std::string to, ReadOptions options, Callback done);
   void prepare(std::string from, std::string to, std::chrono::milliseconds length,
                ReadOptions options, Callback done);
+  void prepare_spans(std::vector<Span> spans, std::chrono::milliseconds length, ReadOptions options,
+                     Callback done);
   void erase_range(std::string from, std::string to, EraseRangeOptions options, Callback done);
   void watch(WatchOptions options, std::function<void(Watched)> done);
   void explain_get(std::string key, ReadOptions options, std::function<void(Explanation)> done);

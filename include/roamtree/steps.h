@@ -28,6 +28,23 @@ struct Bounds {
   bool operator==(const Bounds&) const = default;
 };
 
+// The keys that are `prefix` followed by each number from `first` to `last`, both included. A
+// number takes `width` bytes, with zeros before it: {"row-a/", 1, 20, 2} is "row-a/01" to
+// "row-a/20".
+struct Span {
+  std::string prefix;
+  uint64_t first = 0;
+  uint64_t last = 0;
+  uint32_t width = 0;
+  // The numbers are binary, most significant byte first, and not decimal.
+  bool big_endian = false;
+
+  bool operator==(const Span&) const = default;
+};
+
+// The most keys in the span of an insert_any.
+inline constexpr uint32_t kMaxAnyKeys = 256;
+
 // A step sees what those before it have done. If one fails, none has any effect.
 struct AtomicStep {
   // These numbers are stored, and never change.
@@ -41,11 +58,17 @@ struct AtomicStep {
     kExpectPresent = 6,
     kExpectAbsent = 7,
     kGet = 8,
+    kInsertAny = 11,
   };
 
   // Fails if the key is present.
   static AtomicStep insert(std::string key, std::string value, Ttl ttl = {}) {
     return {Kind::kInsert, std::move(key), std::move(value), ttl, 0, {}};
+  }
+  // Inserts the first `count` absent keys of the span, and returns a row for each. Fails if fewer
+  // are absent. Toward the limits on a call, it counts as one insert for each key of the span.
+  static AtomicStep insert_any(Span span, uint32_t count, std::string value, Ttl ttl = {}) {
+    return {Kind::kInsertAny, {}, std::move(value), ttl, 0, {}, std::move(span), count};
   }
   static AtomicStep put(std::string key, std::string value, Ttl ttl = {}) {
     return {Kind::kPut, std::move(key), std::move(value), ttl, 0, {}};
@@ -79,6 +102,8 @@ struct AtomicStep {
   Ttl ttl;
   int64_t delta = 0;
   Bounds bounds;
+  Span span{};
+  uint32_t count = 0;
 
   bool operator==(const AtomicStep&) const = default;
 };

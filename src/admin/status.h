@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -156,6 +157,15 @@ struct ClusterStatus {
   // The keys that are not being served, according to each group's leader or, if it has none, a
   // member.
   std::vector<pb::Outage> outages;
+  // A range that is kept spread for `roamtree prepare`.
+  struct Prepared {
+    KeyRange keys;
+    std::set<std::string> servers;
+    // Until the first of its pieces may be joined to its neighbours again.
+    std::chrono::milliseconds left{};
+  };
+  // In the order of their keys. Pieces that touch are one range.
+  std::vector<Prepared> prepared;
   // Groups that would refuse a request ID dated by the operator's clock; see `compare_clocks`.
   std::vector<GroupId> refusing_own_date;
   // In plain words: who waits for whom, why, and what the operator can do.

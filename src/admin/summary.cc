@@ -17,6 +17,21 @@
 namespace roamtree::admin {
 namespace {
 
+// Joins the piece with the ranges that it touches.
+void add_prepared(ClusterStatus::Prepared piece, std::vector<ClusterStatus::Prepared>& ranges) {
+  const auto is_before = [](const KeyRange& a, const KeyRange& b) {
+    return !a.high.empty() && a.high < b.low;
+  };
+  auto next = ranges.begin();
+  while (next != ranges.end() && is_before(next->keys, piece.keys)) ++next;
+  for (; next != ranges.end() && !is_before(piece.keys, next->keys); next = ranges.erase(next)) {
+    piece.keys = union_of({piece.keys}, {next->keys}).front();
+    piece.servers.merge(next->servers);
+    piece.left = std::min(piece.left, next->left);
+  }
+  ranges.insert(next, std::move(piece));
+}
+
 // The voters in a replica's log, and whoever else it waits for, such as one that was leaving, as
 // far as the directory no longer names them.
 std::set<uint64_t> former_voters(const pb::Directory::Group& listed,
@@ -103,6 +118,10 @@ void Summary::add_server(const pb::Directory::Server& listed, const pb::ServerSt
   if (answer == nullptr) return;
   for (const pb::Outage& outage : answer->outages()) {
     outages_[{GroupId{outage.group()}, id}].push_back(outage);
+  }
+  for (const pb::ServerStatus::Prepared& piece : answer->prepared()) {
+    add_prepared({{piece.low(), piece.high()}, {listed.address()}, 1ms * piece.left_ms()},
+                 status_.prepared);
   }
   server.page = answer->page();
   server.system_clock = from_unix_ms(answer->system_clock_ms());

@@ -31,7 +31,7 @@ inline constexpr FeatureLevel kFirstFeatureLevel{0};
 inline constexpr FeatureLevel kOldestFeatureLevel{7};
 inline constexpr char kOldestRelease[] = "0.8.0";
 // The newest that this program knows.
-inline constexpr FeatureLevel kNewestFeatureLevel{9};
+inline constexpr FeatureLevel kNewestFeatureLevel{10};
 
 // The format number for files that programs below `level` must refuse. A program refuses any format
 // number above its own.
@@ -96,6 +96,13 @@ inline constexpr FeatureLevel kExactRestoreBars{8};
 
 // A write may have several steps, and leave intents in other groups (home/atomic/coordinator.h).
 inline constexpr FeatureLevel kAtomicWrites{4};
+
+// Such writes wait for keys in order, and share those that are contended
+// (home/atomic/joint_attempts.h).
+inline constexpr FeatureLevel kJointAttempts{10};
+
+// The step insert-any, a claim of keys apart, and a forecast for keys that do not exist yet.
+inline constexpr FeatureLevel kAbsentKeys{10};
 
 // Such a write changes several rows in place (group/row_edits.h).
 inline constexpr FeatureLevel kStepsInPlace{5};

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "walk/spans.h"
 #include "walk/steps.h"
 
 namespace roamtree::client {
@@ -9,11 +10,33 @@ namespace {
 
 using Failure = pb::StepResults::Failure;
 
+bool is_insert_any(const AtomicStep& step) { return step.kind == AtomicStep::Kind::kInsertAny; }
+
+// How many packed steps it is.
+size_t packed_count(const AtomicStep& step) {
+  return is_insert_any(step) ? step.span.last - step.span.first + 1 : 1;
+}
+
+std::string insert_any_error(const AtomicStep& step) {
+  const Span& span = step.span;
+  if (span.first <= span.last && span.last - span.first >= kMaxAnyKeys) {
+    return fmt::format("has a span of too many keys; use at most {}", kMaxAnyKeys);
+  }
+  if (const std::string wrong = walk::span_error(to_message(span)); !wrong.empty()) {
+    return "has a span that " + wrong;
+  }
+  if (step.count >= 1 && step.count <= kMaxAnyKeys) return "";
+  return fmt::format("has a count of {}; insert 1 to {} keys", step.count, kMaxAnyKeys);
+}
+
 // The rest of a sentence whose subject is the step, or "".
 std::string step_error(const AtomicStep& step) {
   const auto view = walk::StepView::of(step);
-  if (step.kind > AtomicStep::Kind::kGet) return "is of no known kind";
-  if (!is_key(step.key)) {
+  if (is_insert_any(step)) {
+    if (std::string error = insert_any_error(step); !error.empty()) return error;
+  } else if (step.kind > AtomicStep::Kind::kGet) {
+    return "is of no known kind";
+  } else if (!is_key(step.key)) {
     return fmt::format("has a key of {} bytes; use a key of 1 to {} bytes", step.key.size(),
                        kMaxKeyBytes);
   }
@@ -132,15 +155,34 @@ std::unique_ptr<Call> touch_call(std::string key, Ttl ttl, TouchOptions options,
       std::move(done), "The touch");
 }
 
+pb::Span to_message(Span span) {
+  pb::Span message;
+  message.set_prefix(std::move(span.prefix));
+  message.set_first(span.first);
+  message.set_last(span.last);
+  message.set_width(span.width);
+  message.set_big_endian(span.big_endian);
+  return message;
+}
+
 std::string steps_error(std::span<const AtomicStep> steps) {
+  constexpr std::string_view kHowAnyCounts =
+      ", and count an insert-any once for each key of its span";
+  size_t count = 0;
   size_t bytes = 0;
+  std::string_view hint;
   for (size_t index = 0; index < steps.size(); index++) {
-    std::string error = step_error(steps[index]);
-    bytes += steps[index].key.size() + walk::StepView::of(steps[index]).value.size();
-    if (index == kMaxSteps) {
-      error = fmt::format("is one too many; use at most {} steps", kMaxSteps);
+    const AtomicStep& step = steps[index];
+    std::string error = step_error(step);
+    if (is_insert_any(step)) hint = kHowAnyCounts;
+    const size_t key_bytes =
+        is_insert_any(step) ? step.span.prefix.size() + step.span.width : step.key.size();
+    count += error.empty() ? packed_count(step) : 1;
+    bytes += packed_count(step) * (key_bytes + walk::StepView::of(step).value.size());
+    if (count > kMaxSteps) {
+      error = fmt::format("is one too many; use at most {} steps{}", kMaxSteps, hint);
     } else if (error.empty() && bytes > kMaxStepBytes) {
-      error = "takes the keys and values past 1 MiB; use fewer or shorter ones";
+      error = fmt::format("takes the keys and values past 1 MiB; use fewer or shorter ones{}", hint);
     }
     if (!error.empty()) return sentence(fmt::format("Step {}", index + 1), error);
   }
@@ -149,8 +191,31 @@ std::string steps_error(std::span<const AtomicStep> steps) {
 
 std::string pack_steps(std::span<const AtomicStep> steps) {
   std::string packed;
-  for (const AtomicStep& step : steps) walk::append_step(walk::StepView::of(step), packed);
+  for (const AtomicStep& step : steps) {
+    auto view = walk::StepView::of(step);
+    if (!is_insert_any(step)) {
+      walk::append_step(view, packed);
+      continue;
+    }
+    const pb::Span span = to_message(step.span);
+    view.wanted = step.count;
+    for (uint32_t offset = 0; offset < walk::size_of(span); offset++, view.wanted.reset()) {
+      const std::string key = walk::key_of(span, offset);
+      view.key = key;
+      view.ends_series = offset + 1 == walk::size_of(span);
+      walk::append_step(view, packed);
+    }
+  }
   return packed;
+}
+
+Unpacked find_packed(std::span<const AtomicStep> steps, size_t packed_index, Unpacked from) {
+  from.offset = packed_index - from.packed_before;
+  for (; from.index < steps.size() && from.offset >= packed_count(steps[from.index]); from.index++) {
+    from.offset -= packed_count(steps[from.index]);
+    from.packed_before += packed_count(steps[from.index]);
+  }
+  return from;
 }
 
 void describe_steps(const std::string& packed, pb::Continuation& continuation) {
@@ -163,15 +228,19 @@ void describe_steps(const std::string& packed, pb::Continuation& continuation) {
 
 std::string read_results(const pb::StepResults& results, std::span<const AtomicStep> steps,
                          Result& result) {
+  Unpacked at;
   for (const pb::StepResults::Output& output : results.outputs()) {
-    if (output.step() >= steps.size()) continue;
-    result.rows.push_back(
-        {steps[output.step()].key, output.value(), expires_at(output.expiry_ms())});
-    result.row_steps.push_back(output.step() + 1);
+    at = find_packed(steps, output.step(), at);
+    if (at.index >= steps.size()) break;
+    const AtomicStep& step = steps[at.index];
+    const std::string& key =
+        is_insert_any(step) ? walk::key_of(to_message(step.span), at.offset) : step.key;
+    result.rows.push_back({key, output.value(), expires_at(output.expiry_ms())});
+    result.row_steps.push_back(at.index + 1);
   }
   if (!results.has_failure()) return "";
   const Failure& failure = results.failure();
-  result.failed_step = failure.step() + 1;
+  result.failed_step = find_packed(steps, failure.step()).index + 1;
   if (failure.has_value()) result.value = failure.value();
   result.expires_at = expires_at(failure.expiry_ms());
   return sentence(fmt::format("Step {}", result.failed_step), failure_error(failure.cause()));

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "client/call.h"
-#include "proto/atomic.pb.h"
+#include "proto/travel.pb.h"
 
 namespace roamtree::client {
 
@@ -19,9 +19,18 @@ std::unique_ptr<Call> add_call(std::string key, int64_t delta, const AddOptions&
 std::unique_ptr<Call> touch_call(std::string key, Ttl ttl, TouchOptions options,
                                  Client::Callback done);
 
+pb::Span to_message(Span span);
 // A sentence on what is wrong with the steps, which names the first that is, or "".
 std::string steps_error(std::span<const AtomicStep> steps);
 std::string pack_steps(std::span<const AtomicStep> steps);
+// Which of the caller's steps a packed step comes from, and which of its keys it has.
+struct Unpacked {
+  size_t index = 0;
+  size_t offset = 0;
+  size_t packed_before = 0;
+};
+// The search begins at `from`, which must not be beyond that step.
+Unpacked find_packed(std::span<const AtomicStep> steps, size_t packed_index, Unpacked from = {});
 // Makes the continuation an ATOMIC write of these packed steps, of which there must be some.
 void describe_steps(const std::string& packed, pb::Continuation& continuation);
 // Sets the result's rows, or its failed step and what stood in the way of that. Returns a sentence

@@ -1,5 +1,6 @@
 #include "client/border_run.h"
 
+#include "base/check.h"
 #include "base/probes.h"
 #include "walk/spans.h"
 #include "walk/travel.h"
@@ -17,6 +18,14 @@ BorderRun::BorderRun(const pb::Travel& travel)
   const int64_t end = start + travel.count();
   sides_ = {Side{start - 1, start - 2, false}, Side{end, end + 1, is_in_span(end + 1)}};
   pack();
+}
+
+BorderRun::BorderRun(const pb::Travel& travel, const std::vector<std::string>& keys)
+    : travel_(travel),
+      span_(*walk::span_at(travel, travel.place().span())),
+      start_(travel.place().found_offsets(0)) {
+  for (const std::string& key : keys) walk::append_insert(travel_, key, packed_);
+  walk::append_step({.kind = StepKind::kGet, .key = keys.front()}, packed_);
 }
 
 bool BorderRun::is_in_span(int64_t offset) const {
@@ -37,7 +46,7 @@ void BorderRun::pack() {
     add_step({.kind = StepKind::kExpectPresent}, sides_[*checked_side_].beyond);
     return;
   }
-  walk::append_inserts(travel_, span_, start_, packed_);
+  RT_CHECK(walk::append_inserts(travel_, travel_.place(), packed_));
   for (size_t index = 0; index < sides_.size() && travel_.leave_no_single(); index++) {
     const Side& side = sides_[index];
     if (!is_in_span(side.neighbour)) continue;
@@ -52,6 +61,7 @@ void BorderRun::pack() {
 }
 
 std::optional<uint32_t> BorderRun::take(std::optional<uint32_t> failed_step) {
+  if (travel_.apart()) return start_;
   if (!failed_step) return start_ + 1;
   if (checked_side_) {
     sides_[*checked_side_].expects_absent = *failed_step != 0;

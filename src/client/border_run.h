@@ -24,6 +24,9 @@ class BorderRun {
  public:
   // The run at the travel's place. The travel must outlive this, and stay on its page.
   explicit BorderRun(const pb::Travel& travel);
+  // The same for the keys that a claim of keys apart has found. If one has been taken, the search
+  // goes back to the first.
+  BorderRun(const pb::Travel& travel, const std::vector<std::string>& keys);
 
   // If so, the steps below are all. They only read, and if they pass, the run is passed over.
   bool is_check() const { return checked_side_.has_value(); }

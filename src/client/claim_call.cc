@@ -20,16 +20,6 @@ namespace {
 // retry record knows it by, so a retry from another release depends on this staying as it is.
 const Bound kPageBytes{"bytes in a page of spans", 8 << 10, /*least=*/1};
 
-pb::Span to_message(Span span) {
-  pb::Span message;
-  message.set_prefix(std::move(span.prefix));
-  message.set_first(span.first);
-  message.set_last(span.last);
-  message.set_width(span.width);
-  message.set_big_endian(span.big_endian);
-  return message;
-}
-
 class ClaimCall final : public TravelCall {
  public:
   ClaimCall(std::vector<Span> spans, uint32_t count, std::string value, ClaimOptions options,
@@ -38,11 +28,14 @@ class ClaimCall final : public TravelCall {
     travel_.set_count(count);
     travel_.set_value(std::move(value));
     travel_.set_leave_no_single(options.leave_no_single);
+    travel_.set_apart(options.apart);
     for (Span& span : spans) *travel_.add_spans() = to_message(std::move(span));
     input_error_ = find_input_error(options.ttl);
     if (!input_error_.empty()) return;
-    travel_.set_ttl_ms(options.ttl.value_or(0ms).count());
     steps_ = pack_steps(with_);
+    input_error_ = find_clash_with_steps();
+    if (!input_error_.empty()) return;
+    travel_.set_ttl_ms(options.ttl.value_or(0ms).count());
     const std::string whole = walk::travel_value(travel_, steps_);
     travel_.set_digest(XXH3_64bits(whole.data(), whole.size()));
     spans_.Swap(travel_.mutable_spans());
@@ -83,32 +76,24 @@ class ClaimCall final : public TravelCall {
       return fmt::format("The count is {}; claim 1 to {} keys at a time.", travel_.count(),
                          kMaxClaimKeys);
     }
-    if (travel_.spans().empty() || travel_.spans_size() > int{kMaxSpans}) {
-      return fmt::format("There are {} spans; give 1 to {}.", travel_.spans_size(), kMaxSpans);
-    }
-    uint64_t keys = 0;
-    for (int index = 0; index < travel_.spans_size(); index++) {
-      const std::string wrong = walk::span_error(travel_.spans(index));
-      if (!wrong.empty()) return fmt::format("Span {} {}.", index + 1, wrong);
-      keys += walk::size_of(travel_.spans(index));
-    }
-    if (keys > kMaxSpanKeys) {
-      return fmt::format("The spans have {} keys; use at most {} in all.", keys, kMaxSpanKeys);
-    }
+    if (std::string wrong = spans_error(travel_.spans()); !wrong.empty()) return wrong;
     for (std::string wrong : {row_error(walk::key_of(travel_.spans(0), 0), travel_.value()),
                               ttl_error(ttl), steps_error(with_)}) {
       if (!wrong.empty()) return wrong;
     }
-    return find_clash_with_steps();
+    if (!travel_.apart() || !travel_.leave_no_single()) return "";
+    return "Keys that are claimed apart may leave singles; ask for only one of the two.";
   }
 
   std::string find_clash_with_steps() const {
     size_t step_bytes = 0;
     // In the order of their keys, so that each span is compared with only those in its range.
     std::map<std::string_view, size_t> step_numbers;
-    for (const AtomicStep& step : with_) {
-      step_bytes += step.key.size() + walk::StepView::of(step).value.size();
-      step_numbers.emplace(step.key, &step - with_.data() + 1);
+    Unpacked at;
+    for (walk::StepReader steps(steps_); const auto step = steps.next();) {
+      step_bytes += step->key.size() + step->value.size();
+      at = find_packed(with_, steps.index(), at);
+      step_numbers.emplace(step->key, at.index + 1);
     }
     for (int index = 0; index < travel_.spans_size(); index++) {
       const pb::Span& span = travel_.spans(index);
@@ -130,19 +115,59 @@ class ClaimCall final : public TravelCall {
   const pb::Span& span_at(uint32_t index) const { return spans_[static_cast<int>(index)]; }
   uint32_t span_count() const { return spans_.size(); }
 
-  void restart() override {
+  void close_pages() {
     travel_.clear_spans();
     travel_.set_first_span(0);
+  }
+
+  void restart() override {
+    close_pages();
     go_to({});
   }
 
   bool go_to(const pb::Place& next) override {
     border_.reset();
     if (next.span() >= span_count()) return false;
+    if (next.span() < travel_.first_span()) close_pages();
     while (walk::span_at(travel_, next.span()) == nullptr) turn_page();
     if (!TravelCall::go_to(next)) return false;
-    if (next.at_border()) border_.emplace(travel_);
+    if (!next.at_border()) return true;
+    if (travel_.apart()) return try_found_keys();
+    border_.emplace(travel_);
     return true;
+  }
+
+  std::string claimed_key(const pb::Place& claimed, uint32_t index) const {
+    const auto [span, offset] = walk::claimed_key(claimed, index);
+    return walk::key_of(span_at(std::min(span, span_count() - 1)), offset);
+  }
+
+  // If spans overlap, two visits may have found one key. The search then goes on for another.
+  bool try_found_keys() {
+    std::vector<std::string> keys;
+    pb::Place next = place();
+    next.clear_found_spans();
+    next.clear_found_offsets();
+    for (int index = 0; index < place().found_spans_size(); index++) {
+      std::string key = claimed_key(place(), index);
+      if (std::ranges::find(keys, key) != keys.end()) continue;
+      keys.push_back(std::move(key));
+      next.add_found_spans(place().found_spans(index));
+      next.add_found_offsets(place().found_offsets(index));
+    }
+    if (keys.size() < travel_.count()) return go_to(moved_to(next, next.offset() + 1));
+    border_.emplace(travel_, keys);
+    return true;
+  }
+
+  // The place at this offset of the same span, or at the next span if no run fits there.
+  pb::Place moved_to(pb::Place place, uint32_t offset) const {
+    const uint32_t length = travel_.apart() ? 1 : travel_.count();
+    const bool ends_span = offset + length > walk::size_of(span_at(place.span()));
+    place.set_span(place.span() + (ends_span ? 1 : 0));
+    place.set_offset(ends_span ? 0 : offset);
+    place.clear_at_border();
+    return place;
   }
 
   // Goes on from this offset, or else tries the same run again.
@@ -150,11 +175,12 @@ class ClaimCall final : public TravelCall {
     travel_.mutable_place()->set_visits(place().visits() + 1);
     if (!offset) return Next::kRequest;
     pb::Place next = place();
-    const bool ends_span = *offset + travel_.count() > walk::size_of(span_at(next.span()));
-    next.set_span(next.span() + (ends_span ? 1 : 0));
-    next.set_offset(ends_span ? 0 : *offset);
-    next.clear_at_border();
-    if (go_to(next)) return Next::kRequest;
+    if (travel_.apart()) {
+      next.set_span(next.found_spans(0));
+      next.clear_found_spans();
+      next.clear_found_offsets();
+    }
+    if (go_to(moved_to(std::move(next), *offset))) return Next::kRequest;
     reply.set_status(pb::Reply::NO);
     reply.clear_expiry_ms();
     return Next::kFinish;
@@ -172,10 +198,9 @@ class ClaimCall final : public TravelCall {
 
   void conclude(const pb::Visit& visit, const pb::Reply& reply) override {
     if (!visit.steps().has_failure()) {
-      const pb::Span& span = span_at(visit.claimed().span());
       result_.expires_at = expires_at(reply.expiry_ms());
       for (uint32_t index = 0; index < travel_.count(); index++) {
-        const std::string key = walk::key_of(span, visit.claimed().offset() + index);
+        const std::string key = claimed_key(visit.claimed(), index);
         result_.rows.push_back({key, travel_.value(), result_.expires_at});
         result_.row_steps.push_back(0);
       }
@@ -215,6 +240,20 @@ class ClaimCall final : public TravelCall {
 };
 
 }  // namespace
+
+std::string spans_error(const google::protobuf::RepeatedPtrField<pb::Span>& spans) {
+  if (spans.empty() || spans.size() > int{kMaxSpans}) {
+    return fmt::format("There are {} spans; give 1 to {}.", spans.size(), kMaxSpans);
+  }
+  uint64_t keys = 0;
+  for (int index = 0; index < spans.size(); index++) {
+    const std::string wrong = walk::span_error(spans[index]);
+    if (!wrong.empty()) return fmt::format("Span {} {}.", index + 1, wrong);
+    keys += walk::size_of(spans[index]);
+  }
+  if (keys <= kMaxSpanKeys) return "";
+  return fmt::format("The spans have {} keys; use at most {} in all.", keys, kMaxSpanKeys);
+}
 
 std::unique_ptr<Call> claim_call(std::vector<Span> spans, uint32_t count, std::string value,
                                  ClaimOptions options, Client::Callback done) {

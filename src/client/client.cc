@@ -73,6 +73,11 @@ Result Client::prepare(std::string from, std::string to, std::chrono::millisecon
   return impl_->await(&Engine::prepare, std::move(from), std::move(to), length, options);
 }
 
+Result Client::prepare_spans(std::vector<Span> spans, std::chrono::milliseconds length,
+                             ReadOptions options) {
+  return impl_->await(&Engine::prepare_spans, std::move(spans), length, options);
+}
+
 Result Client::erase_range(std::string from, std::string to, EraseRangeOptions options) {
   return impl_->await(&Engine::erase_range, std::move(from), std::move(to), options);
 }
@@ -144,6 +149,11 @@ void Client::count(std::string from, std::string to, ReadOptions options, Callba
 void Client::prepare(std::string from, std::string to, std::chrono::milliseconds length,
                      ReadOptions options, Callback done) {
   impl_->post(std::move(done), &Engine::prepare, std::move(from), std::move(to), length, options);
+}
+
+void Client::prepare_spans(std::vector<Span> spans, std::chrono::milliseconds length,
+                           ReadOptions options, Callback done) {
+  impl_->post(std::move(done), &Engine::prepare_spans, std::move(spans), length, options);
 }
 
 void Client::erase_range(std::string from, std::string to, EraseRangeOptions options,

@@ -139,8 +139,9 @@ void Engine::attempt(PendingCall& pending) {
   // A cancellation has the request ID and the nonce of another call.
   const bool is_cancellation = continuation_.write().nonce() != 0;
   if (is_closing_ && !is_cancellation) return give_up(pending);
-  if (directory_.highest_level() < traits.level && pending.write.in_doubt.empty()) {
-    return finish_below_level(pending, traits.level);
+  const FeatureLevel level = walk::level_of(continuation_);
+  if (directory_.highest_level() < level && pending.write.in_doubt.empty()) {
+    return finish_below_level(pending, level);
   }
   if (!settings_.may_write && (traits.changes_state || continuation_.has_forecast())) {
     return finish(pending, Outcome::kBadInput,

@@ -47,10 +47,17 @@ void Engine::stop_waiting(PendingCall& pending) {
 }
 
 void Engine::give_up(PendingCall& pending) {
+  const std::string contention =
+      pending.contended_key.empty()
+          ? ""
+          : fmt::format("The write waited in vain for the key \"{}\", which other writes had pinned",
+                        escape(pending.contended_key));
   if (!pending.write.in_doubt.empty()) {
     return fail(pending, Outcome::kUnknown,
-                "No answer came in time, so the write may or may not have taken effect.");
+                "No answer came in time, so the write may or may not have taken effect." +
+                    (contention.empty() ? "" : ' ' + contention + '.'));
   }
+  if (!contention.empty()) return fail(pending, Outcome::kRefused, contention + "; try again.");
   if (!directory_.known()) return finish(pending, Outcome::kRefused, discovery_.failure_message());
   // The client's own queues also fill when the cluster is down, which must not be reported as
   // overload.

@@ -5,9 +5,12 @@
 #include <algorithm>
 
 #include "base/serialize.h"
+#include "client/atomic_call.h"
 #include "client/travel_call.h"
 #include "client/travel_calls.h"
 #include "tree/rows.h"
+#include "walk/continuation.h"
+#include "walk/spans.h"
 #include "walk/travel.h"
 
 namespace roamtree::client {
@@ -115,7 +118,7 @@ class CountCall : public ResultCall {
 };
 
 // Counts the range, and then goes through it again with a forecast (home/move/preparer.h).
-class PrepareCall final : public CountCall {
+class PrepareCall : public CountCall {
  public:
   PrepareCall(std::string from, std::string to, std::chrono::milliseconds length,
               Client::Callback done)
@@ -137,26 +140,106 @@ class PrepareCall final : public CountCall {
   }
 
   Next take(pb::Reply& reply) override {
+    has_stayed_ |= reply.has_stayed();
     const Next next = CountCall::take(reply);
     if (result_.count > kMaxPreparedRows) return Next::kFinish;
-    if (rows_ || next != Next::kFinish) return next;
-    rows_ = std::exchange(result_.count, 0);
+    if (next != Next::kFinish) return next;
+    if (rows_ && (!has_stayed_ || ++passes_ == kMostPasses)) return next;
+    has_stayed_ = false;
+    rows_ = rows_.value_or(result_.count);
+    result_.count = 0;
     cursor_ = from_;
     return Next::kRequest;
   }
 
   void finish(Outcome outcome, std::string message) override {
-    if (result_.count <= kMaxPreparedRows) return CountCall::finish(outcome, std::move(message));
-    CountCall::finish(
-        Outcome::kBadInput,
-        fmt::format("The range holds over {} keys; prepare a narrower one.", kMaxPreparedRows));
+    if (result_.count > kMaxPreparedRows) {
+      outcome = Outcome::kBadInput;
+      message = fmt::format("The range holds over {} keys; prepare a narrower one.", kMaxPreparedRows);
+    } else if (outcome == Outcome::kDone && result_.count == 0) {
+      outcome = Outcome::kNo;
+      message = "The range holds no keys, so nothing was spread; prepare its spans instead.";
+    } else if (outcome == Outcome::kDone && has_stayed_) {
+      outcome = Outcome::kNo;
+      message = "Some of the keys could not be moved; see `roamtree status`, and try again.";
+    }
+    CountCall::finish(outcome, std::move(message));
+  }
+
+ protected:
+  // Once they have been counted.
+  std::optional<uint64_t> rows_;
+
+ private:
+  // A move may come to nothing by chance, so the range is gone through again.
+  static constexpr int kMostPasses = 3;
+
+  const std::string from_;
+  const std::chrono::milliseconds length_;
+  bool has_stayed_ = false;
+  int passes_ = 0;
+};
+
+// Evenly spaced keys of some spans, in order, each of which stands for `keys_each`.
+struct SpanSamples {
+  explicit SpanSamples(std::vector<Span> spans) {
+    google::protobuf::RepeatedPtrField<pb::Span> messages;
+    for (Span& span : spans) *messages.Add() = to_message(std::move(span));
+    error = spans_error(messages);
+    if (!error.empty()) return;
+    for (const pb::Span& span : messages) count += walk::size_of(span);
+    keys_each = (count + walk::kMostSamples - 1) / walk::kMostSamples;
+    std::sort(messages.begin(), messages.end(), [](const pb::Span& a, const pb::Span& b) {
+      return walk::key_of(a, 0) < walk::key_of(b, 0);
+    });
+    uint32_t offset = 0;
+    for (const pb::Span& span : messages) {
+      for (; offset < walk::size_of(span); offset += keys_each) {
+        keys.push_back(walk::key_of(span, offset));
+      }
+      offset -= walk::size_of(span);
+      high = std::max(high, walk::range_of(span).high);
+    }
+    std::ranges::sort(keys);
+  }
+
+  std::string error;
+  std::vector<std::string> keys;
+  std::string high;
+  uint32_t count = 0;
+  uint32_t keys_each = 1;
+};
+
+// Goes through the range of the spans with a forecast that says where their keys will be.
+class PrepareSpansCall final : public PrepareCall {
+ public:
+  PrepareSpansCall(SpanSamples samples, std::chrono::milliseconds length, Client::Callback done)
+      : PrepareCall(samples.keys.empty() ? "" : samples.keys.front(), samples.high, length,
+                    std::move(done)),
+        samples_(std::move(samples)) {
+    rows_ = samples_.keys.size() * samples_.keys_each;
+  }
+
+  std::string input_error() const override {
+    return samples_.error.empty() ? PrepareCall::input_error() : samples_.error;
+  }
+
+  void describe(pb::Continuation& continuation) const override {
+    PrepareCall::describe(continuation);
+    pb::Forecast& forecast = *continuation.mutable_forecast();
+    forecast.set_rows_per_sample(samples_.keys_each);
+    for (const std::string& key : samples_.keys) {
+      if (key >= cursor_) forecast.add_samples(key);
+    }
+  }
+
+  void finish(Outcome outcome, std::string message) override {
+    result_.count = samples_.count;
+    PrepareCall::finish(outcome, std::move(message));
   }
 
  private:
-  const std::string from_;
-  const std::chrono::milliseconds length_;
-  // Once they have been counted.
-  std::optional<uint64_t> rows_;
+  const SpanSamples samples_;
 };
 
 }  // namespace
@@ -178,6 +261,11 @@ std::unique_ptr<Call> count_call(std::string from, std::string to, Client::Callb
 std::unique_ptr<Call> prepare_call(std::string from, std::string to,
                                    std::chrono::milliseconds length, Client::Callback done) {
   return std::make_unique<PrepareCall>(std::move(from), std::move(to), length, std::move(done));
+}
+
+std::unique_ptr<Call> prepare_spans_call(std::vector<Span> spans, std::chrono::milliseconds length,
+                                         Client::Callback done) {
+  return std::make_unique<PrepareSpansCall>(SpanSamples(std::move(spans)), length, std::move(done));
 }
 
 }  // namespace roamtree::client

@@ -34,6 +34,15 @@ std::string effects_of(std::string_view packed, const RowKnowledge& rows) {
   return effects;
 }
 
+// Which keys an insert-any chose depends on all its candidates, and no outcome tells.
+bool chose_among_unsure_keys(std::string_view packed, const RowKnowledge& rows) {
+  for (walk::StepReader steps(packed); const std::optional<walk::StepView> step = steps.next();) {
+    const KeyRange key{std::string(step->key), successor_of(step->key)};
+    if (step->is_candidate() && rows.is_unsure({key})) return true;
+  }
+  return false;
+}
+
 // Steps that have failed only erase the ended holds that they meet, as reads of their keys do.
 std::string reads_of(std::string_view packed) {
   std::string reads;
@@ -60,10 +69,9 @@ std::optional<group::VisitPlan> plan_from(const pb::WriteOutcomes::Choice& choic
   }
   if (decision.has_run()) {
     plan.inserts = decision.run().inserts();
-  } else if (plan.result.has_claimed()) {
-    const pb::Span* span = walk::span_at(travel, plan.result.claimed().span());
-    if (span == nullptr) return std::nullopt;
-    walk::append_inserts(travel, *span, plan.result.claimed().offset(), plan.inserts);
+  } else if (plan.result.has_claimed() &&
+             !walk::append_inserts(travel, plan.result.claimed(), plan.inserts)) {
+    return std::nullopt;
   }
   return plan;
 }
@@ -121,6 +129,9 @@ std::optional<GuidedWrite> guide(const group::Group& group, const pb::Command& c
   pb::WriteOutcomes::Choice choice;
   if (owned == nullptr || !choice.ParseFromString(outcome.choice)) return std::nullopt;
   const bool has_passed = outcome.kind == WriteOutcome::kPassed;
+  if (has_passed && chose_among_unsure_keys(walk::steps_of(write.kind, write.value), rows)) {
+    return std::nullopt;
+  }
   if (has_passed && walk::travels(write.kind)) return guide_visit(group, command, choice, rows);
 
   GuidedWrite guided{keys_of(write)};

@@ -149,6 +149,7 @@ void ChangeStream::export_to(pb::Slice& slice) const {
 
 void ChangeStream::begin(const Command& command) {
   command_ = command;
+  has_listed_changes_ = false;
   gathered_.clear();
   gathered_sizes_.clear();
 }
@@ -203,9 +204,18 @@ size_t ChangeStream::attach_retimes(std::string_view& records) {
   return count;
 }
 
+void ChangeStream::note_in_turn(std::span<const walk::Change> changes) {
+  if (!has_subscriptions() || changes.empty()) return;
+  has_listed_changes_ = true;
+  for (walk::Change change : changes) {
+    change.label = command_.label;
+    if (contains_key(subscribed_, change.row.key)) add(change);
+  }
+}
+
 void ChangeStream::note(const tree::RowChange& change, const tree::Node* leaf) {
   const std::string_view key = change.row.key;
-  if (!contains_key(subscribed_, key)) return;
+  if (has_listed_changes_ || !contains_key(subscribed_, key)) return;
   walk::Change record{.label = command_.label, .row = change.row};
   const bool is_put = change.kind == tree::RowChange::Kind::kPut;
   if (is_put && !command_.kind) {

@@ -24,6 +24,7 @@
 
 #include <deque>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -84,6 +85,10 @@ class ChangeStream final : public tree::RowObserver {
   // For a command whose changes were decided in another group.
   void relabel(uint64_t label) { command_.label = label; }
 
+  // For a command that changes a row several times. It lists all its changes here, and its edit's
+  // are then ignored.
+  void note_in_turn(std::span<const walk::Change> changes);
+
   void note(const tree::RowChange& change, const tree::Node* leaf) override;
   void note_erasure(tree::NodeSource& nodes, const tree::Branch& branch,
                     const KeyRange& range) override;
@@ -128,6 +133,7 @@ class ChangeStream final : public tree::RowObserver {
   std::deque<Adoption> adoptions_;
 
   Command command_;
+  bool has_listed_changes_ = false;
   std::string gathered_;
   std::vector<uint32_t> gathered_sizes_;
 };

@@ -2,7 +2,9 @@
 // Evaluating changes nothing in the group.
 //
 // A step depends only on its own key, and on the earlier steps on that key. So the steps of one
-// write may be divided among groups by key, and each part evaluated alone.
+// write may be divided among groups by key, and each part evaluated alone. Only a candidate
+// (walk/steps.h) also depends on the earlier ones of its series. If that is divided, each part has
+// its own first candidate, which says how many keys are still wanted.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -33,7 +35,9 @@ class Evaluation {
   // One key of the steps.
   struct Key {
     std::string_view key;
+    // One of these is set. The second is for a key of another group.
     OwnedBranch* owned = nullptr;
+    const pb::FetchedRow* fetched = nullptr;
     const tree::Node* leaf = nullptr;
     bool is_written = false;
     // Whether its leaf has a row for it, and whether that has expired. An expired row counts as
@@ -57,6 +61,9 @@ class Evaluation {
   // `index` is the step's place in its write, and `owned` holds its key. The step's bytes must live
   // until the next `clear`.
   void add(uint32_t index, const walk::StepView& step, OwnedBranch& owned);
+  void add(uint32_t index, const walk::StepView& step, const pb::FetchedRow& fetched);
+  // Adds a `get` of the step's key, which counts as written if the step would write it.
+  void add_fetch(uint32_t index, const walk::StepView& step, OwnedBranch& owned);
   // Runs the steps, at the group's time, and adds their outputs or a failure to `results`. New
   // holds begin at `holds_from_ms`.
   Verdict run(uint64_t now_ms, uint64_t holds_from_ms, FeatureLevel level,
@@ -72,16 +79,21 @@ class Evaluation {
     size_t key = 0;
   };
 
+  Key& add_step(uint32_t index, const walk::StepView& step);
   Verdict read_rows(uint64_t now_ms);
   // These return why the step failed, if it did.
   std::optional<Cause> run_step(const walk::StepView& step, uint64_t holds_from_ms, Key& key);
   std::optional<Cause> run_add(const walk::StepView& step, uint64_t holds_from_ms, Key& key);
+  // Returns whether it inserts its key.
+  bool run_candidate(const walk::StepView& step, uint64_t holds_from_ms, Key& key);
 
   tree::NodeSource& nodes_;
   const Intents& intents_;
 
   NodeId leaf_hint_ = kNoNode;
   uint64_t own_intent_ = 0;
+  // How many more keys the present series is to insert.
+  uint32_t wanted_ = 0;
   std::vector<Step> steps_;
   std::vector<Key> keys_;
   absl::flat_hash_map<std::string_view, size_t> places_;

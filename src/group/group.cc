@@ -254,6 +254,9 @@ bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply
         intents_.remove_commit(commit.deciding_key(), commit.attempt());
       }
       return true;
+    case pb::Command::kJointDecision:
+      open_joint_commit(command.joint_decision());
+      return true;
     case pb::Command::kMark:
       if (command.mark().kind() == pb::MarkStep::END_FEEDER) {
         fences_.end_feeder(command.mark().fence());
@@ -266,6 +269,15 @@ bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply
       break;
   }
   return true;
+}
+
+// If this stores no record, the members that follow are held up.
+void Group::open_joint_commit(const pb::JointDecision& decision) {
+  const OwnedBranch* owned = owned_branches_.find_served(decision.record().deciding_key());
+  if (owned == nullptr || owned->epoch != decision.epoch() || !intents_.has_room()) return;
+  pb::CommitRecord record = decision.record();
+  if (marks_.last() != 0) record.set_label(marks_.label());
+  intents_.add(std::move(record));
 }
 
 bool Group::begin(const pb::Config& config, tree::Edit& edit) {

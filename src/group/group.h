@@ -78,6 +78,10 @@ class Group {
   bool would_answer_unrun(const LoggedWrite& write) const {
     return applier_.would_answer_unrun(write);
   }
+  // Whether those of the packed steps whose keys the group serves would fail at this time.
+  bool would_fail(std::string_view steps, uint64_t now_ms) const {
+    return applier_.would_fail(steps, now_ms);
+  }
   // What a write that travels would do at this time. The group must serve its key.
   VisitPlan plan_visit(const LoggedWrite& write, uint64_t now_ms) const {
     return applier_.plan_visit(write, now_ms);
@@ -173,6 +177,7 @@ class Group {
   bool take_rescue_step(const pb::Rescue& step, tree::Edit& edit);
   bool refill(const pb::OrphanRows& piece, tree::Edit& edit);
   bool settle(const pb::Settlement& settlement, tree::Edit& edit);
+  void open_joint_commit(const pb::JointDecision& decision);
   bool may_be_marked() const { return !is_frozen() && !hold_shift_.is_under_way(); }
 
   const GroupId id_;

@@ -116,6 +116,14 @@ bool GroupTime::is_barred(const KeyRanges& keys, uint64_t date_ms, BarKind least
   });
 }
 
+uint64_t GroupTime::last_barred_ms(BarKind least) const {
+  uint64_t last_ms = 0;
+  for (const Bar& bar : bars_) {
+    if (bar.kind >= least) last_ms = std::max(last_ms, bar.dates.last_ms());
+  }
+  return last_ms;
+}
+
 void GroupTime::drop_old_bars() {
   std::erase_if(bars_, [&](const Bar& bar) { return !bar.dates.has_any_after(horizon_ms()); });
 }

@@ -170,6 +170,8 @@ class GroupTime {
     return std::ranges::any_of(
         bars_, [&](const Bar& bar) { return bar.kind >= least && bar.dates.contains(date_ms); });
   }
+  // The latest date that a bar of at least this kind has, or zero.
+  uint64_t last_barred_ms(BarKind least) const;
   // Drops the bars that the horizon has passed.
   void drop_old_bars();
   // Call this from the feature level kExactRestoreBars.

@@ -4,6 +4,7 @@
 
 #include "base/bound.h"
 #include "tree/rows.h"
+#include "walk/continuation.h"
 #include "walk/steps.h"
 
 namespace roamtree::group {
@@ -21,7 +22,34 @@ size_t bytes_of(const pb::Pin& pin) {
          pin.attempt().deciding_key().size();
 }
 
-size_t bytes_of(const pb::CommitRecord& commit) { return kBytesPerEntry + commit.ByteSizeLong(); }
+// The same for a fetched row, for a change of one, and for a date.
+constexpr size_t kBytesPerDetail = 16;
+
+// That of a joint attempt is a sum, so that it can be kept up as the record grows.
+size_t bytes_of(const pb::CommitRecord& commit) {
+  if (commit.intents().empty() || commit.intents(0).rows().empty()) {
+    return kBytesPerEntry + commit.ByteSizeLong();
+  }
+  size_t bytes =
+      kBytesPerEntry + commit.deciding_key().size() + kBytesPerDetail * commit.dates_ms_size();
+  for (const pb::CommitRecord::Intent& intent : commit.intents()) {
+    for (const pb::FetchedRow& row : intent.rows()) {
+      bytes += kBytesPerEntry + 2 * row.key().size() + row.value().size();
+      for (const auto& change : row.changes()) bytes += kBytesPerDetail + change.value().size();
+    }
+  }
+  return bytes;
+}
+
+// Returns how many bytes that adds, which may wrap round.
+size_t make_change(pb::FetchedRow::Change change, pb::FetchedRow& row) {
+  const size_t bytes = kBytesPerDetail + change.value().size() - row.value().size();
+  if (change.kind() == pb::Pin::PUT) row.set_value(change.value());
+  if (change.kind() == pb::Pin::ERASE) row.clear_value();
+  if (!change.keeps_expiry()) row.clear_expiry_ms();
+  *row.add_changes() = std::move(change);
+  return bytes + row.value().size();
+}
 
 // Clang 16 cannot compile std::ranges::subrange over these iterators.
 template <typename Iterator>
@@ -52,6 +80,14 @@ size_t bytes_in(const auto& map, const KeyRange& keys) {
 }
 
 }  // namespace
+
+const pb::FetchedRow* find_fetched(const pb::CommitRecord& commit, std::string_view key) {
+  for (const pb::CommitRecord::Intent& intent : commit.intents()) {
+    const auto found = std::ranges::find(intent.rows(), key, &pb::FetchedRow::key);
+    if (found != intent.rows().end()) return &*found;
+  }
+  return nullptr;
+}
 
 bool Intents::has_room() const { return !kMostBytes.is_reached_by(bytes_); }
 
@@ -171,6 +207,24 @@ void Intents::add(pb::CommitRecord commit) {
   }
 }
 
+void Intents::add_to_commit(const pb::CommitRecord& commit, std::span<FetchedChange> changes,
+                            uint64_t date_ms) {
+  auto& entry = commits_.at(Name{commit.deciding_key(), commit.attempt()});
+  size_t added = 0;
+  for (pb::CommitRecord::Intent& intent : *entry.message->mutable_intents()) {
+    for (pb::FetchedRow& row : *intent.mutable_rows()) {
+      const auto found = std::ranges::find(changes, &row, &FetchedChange::row);
+      if (found != changes.end()) added += make_change(std::move(found->change), row);
+    }
+  }
+  if (date_ms != 0 && (commit.dates_ms().empty() || *commit.dates_ms().rbegin() != date_ms)) {
+    entry.message->add_dates_ms(date_ms);
+    added += kBytesPerDetail;
+  }
+  entry.bytes += added;
+  bytes_ += added;
+}
+
 void Intents::remove_commit(std::string_view deciding_key, uint64_t attempt) {
   remove(commits_, {deciding_key, attempt});
 }
@@ -214,7 +268,8 @@ bool is_well_formed(const pb::IntentTable& table, const KeyRange& keys) {
            pin.value().size() <= kMaxValueBytes && pin.expiry_ms() <= kLatestExpiryMs;
   };
   const auto is_sound_intent = [](const pb::CommitRecord::Intent& intent) {
-    return !intent.keys().empty() && walk::are_well_formed_steps(intent.keys());
+    return !intent.keys().empty() && walk::are_well_formed_steps(intent.keys()) &&
+           std::ranges::all_of(intent.rows(), walk::is_well_formed_row);
   };
   const auto is_sound_commit = [&](const pb::CommitRecord& commit) {
     return is_among_keys(commit.deciding_key()) &&

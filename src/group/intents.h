@@ -4,7 +4,8 @@
 // An *intent* is the steps that one such write has on this group's keys, already checked, and
 // waiting for the write to be decided. It is stored as one *pin* on each key, present or absent, so
 // that a cut may divide it. A pin is exclusive if a step writes the key, and otherwise shared. A
-// *commit record* is filed under the deciding key.
+// *commit record* is filed under the deciding key. The pins of a joint attempt
+// (home/atomic/joint_attempts.h) hold no change, so its record and its resolutions do.
 //
 // Both are replicated state, and move with their keys. They last some milliseconds, so they are
 // kept in memory, within a bound.
@@ -22,6 +23,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string_view>
 #include <utility>
 
@@ -34,6 +36,14 @@ namespace roamtree::group {
 
 // What somebody wants to do with a key. Only an exclusive pin blocks a read.
 enum class Access { kRead, kWrite };
+
+struct FetchedChange {
+  const pb::FetchedRow* row = nullptr;
+  pb::FetchedRow::Change change;
+};
+
+// Null unless the record is that of a joint attempt which has fetched the key.
+const pb::FetchedRow* find_fetched(const pb::CommitRecord& commit, std::string_view key);
 
 class Intents final : public tree::KeptRows {
  public:
@@ -81,6 +91,10 @@ class Intents final : public tree::KeptRows {
   const pb::CommitRecord* find_commit(std::string_view deciding_key, uint64_t attempt) const;
   void visit_commits(absl::FunctionRef<void(const pb::CommitRecord&)> visit) const;
   void add(pb::CommitRecord commit);
+  // Adds a member's changes to the rows of a joint attempt's record, which must be in this table.
+  // `date_ms` is that of its caller's request ID, or zero.
+  void add_to_commit(const pb::CommitRecord& commit, std::span<FetchedChange> changes,
+                     uint64_t date_ms);
   void remove_commit(std::string_view deciding_key, uint64_t attempt);
 
   // Checkpoints and moves.

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/probes.h"
+#include "group/retry_records.h"
 
 namespace roamtree::group {
 namespace {
@@ -34,7 +35,12 @@ void StepRun::clear(NodeId leaf_hint) {
   edits_.clear();
   new_pins_.clear();
   new_commit_.reset();
+  joint_commit_ = nullptr;
+  fetched_changes_.clear();
+  member_date_ms_.reset();
   resolved_pins_.clear();
+  changes_in_turn_.clear();
+  first_values_.clear();
   moved_ends_.clear();
 }
 
@@ -47,7 +53,8 @@ Verdict StepRun::decide(const LoggedWrite& write, std::string_view steps, uint64
     results_.Swap(decision_.mutable_results());
     if (results_.has_failure()) return Verdict::kFailed;
     // The key may have been in another group meanwhile, which has called the attempt aborted.
-    if (branches_.find(Position{write.key})->epoch != decision_.epoch()) return Verdict::kHeldUp;
+    const bool has_moved = branches_.find(Position{write.key})->epoch != decision_.epoch();
+    if ((has_moved && !decision_.is_only_to_fail()) || !find_joint_commit()) return Verdict::kHeldUp;
   }
   if (!add_local_steps(steps)) return Verdict::kHeldUp;
 
@@ -56,12 +63,53 @@ Verdict StepRun::decide(const LoggedWrite& write, std::string_view steps, uint64
   if (verdict == Verdict::kPassed && !has_small_result(steps)) verdict = Verdict::kFailed;
   if (verdict == Verdict::kFailed) erase_expired_rows();
   if (verdict != Verdict::kPassed) return verdict;
+  if (decision_.is_only_to_fail() || !list_fetched_changes(write)) return Verdict::kHeldUp;
   write_rows();
   if (!decision_.parts().empty()) record_commit(write.key, steps, holds_from_ms_);
   return verdict;
 }
 
-// False if the key of one of them is not served here.
+bool StepRun::divides_a_series(std::string_view steps) const {
+  return walk::divides_a_series(
+      steps, [&](std::string_view key) { return branches_.find_served(key) != nullptr ? 1 : 0; });
+}
+
+bool StepRun::would_fail(std::string_view steps, uint64_t now_ms) const {
+  trial_.clear(kNoNode);
+  for (walk::StepReader reader(steps); const std::optional<walk::StepView> step = reader.next();) {
+    if (OwnedBranch* owned = branches_.find_served(step->key)) {
+      trial_.add(reader.index(), *step, *owned);
+    }
+  }
+  if (divides_a_series(steps)) return false;
+  pb::StepResults results;
+  return trial_.run(now_ms, now_ms, level_, results) == Verdict::kFailed;
+}
+
+// False if the write is a member of a joint attempt whose record can no longer take its changes.
+bool StepRun::find_joint_commit() {
+  if (decision_.joint_attempt() == 0) return true;
+  joint_commit_ = intents_.find_commit(decision_.joint_key(), decision_.joint_attempt());
+  return joint_commit_ != nullptr && branches_.find_served(decision_.joint_key()) != nullptr &&
+         std::max<uint64_t>(joint_commit_->label(), 1) == marks_.label();
+}
+
+// False if a step would make a hold on a fetched key, which only that key's group can date.
+bool StepRun::list_fetched_changes(const LoggedWrite& write) {
+  if (joint_commit_ == nullptr) return true;
+  for (const Evaluation::Key& key : evaluation_.keys()) {
+    if (key.fetched == nullptr || key.change == pb::Pin::NONE) continue;
+    if (key.value && key.is_new_hold) return false;
+    pb::FetchedRow::Change& change = fetched_changes_.emplace_back(FetchedChange{key.fetched}).change;
+    change.set_kind(key.change);
+    if (key.change == pb::Pin::PUT) change.mutable_value()->assign(key.value.value_or(""));
+    change.set_keeps_expiry(key.expiry_ms != tree::kNoExpiry);
+  }
+  member_date_ms_ = write.has_caller_id() ? request_date_ms(write) : 0;
+  return true;
+}
+
+// False if the key of one of them is neither served here nor fetched.
 bool StepRun::add_local_steps(std::string_view steps) {
   part_of_step_.clear();
   for (int part = 0; part < decision_.parts_size(); part++) {
@@ -72,11 +120,17 @@ bool StepRun::add_local_steps(std::string_view steps) {
   }
   for (walk::StepReader reader(steps); const std::optional<walk::StepView> step = reader.next();) {
     if (reader.index() < part_of_step_.size() && part_of_step_[reader.index()] != kLocal) continue;
-    OwnedBranch* owned = branches_.find_served(step->key);
-    if (owned == nullptr) return false;
-    evaluation_.add(reader.index(), *step, *owned);
+    const pb::FetchedRow* fetched =
+        joint_commit_ != nullptr ? find_fetched(*joint_commit_, step->key) : nullptr;
+    if (fetched != nullptr) {
+      evaluation_.add(reader.index(), *step, *fetched);
+    } else if (OwnedBranch* owned = branches_.find_served(step->key)) {
+      evaluation_.add(reader.index(), *step, *owned);
+    } else if (!decision_.is_only_to_fail()) {
+      return false;
+    }
   }
-  return true;
+  return !decision_.is_only_to_fail() || !divides_a_series(steps);
 }
 
 // Puts the outputs in order. If they are too large, it replaces them by a failure.
@@ -119,6 +173,7 @@ void StepRun::erase_expired_rows() {
 
 void StepRun::write_rows() {
   for (const Evaluation::Key& key : evaluation_.keys()) {
+    if (key.fetched != nullptr) continue;
     if (key.value && key.change != pb::Pin::NONE) {
       if (key.has_expired_row) given_ends_.note_expiry(*key.leaf, key.leaf->lower_bound(key.key));
       const tree::Origin origin = key.is_new_hold ? origin_of_new_hold(level_) : key.origin;
@@ -173,10 +228,12 @@ Verdict StepRun::prepare(const LoggedWrite& write, uint64_t now_ms) {
       part_result_.set_must_give_way(true);
       return Verdict::kFailed;
     }
-    if (owned != nullptr) {
-      evaluation_.add(steps.index(), *step, *owned);
-    } else {
+    if (owned == nullptr) {
       part_result_.add_left_steps(steps.index());
+    } else if (request.fetches()) {
+      evaluation_.add_fetch(steps.index(), *step, *owned);
+    } else {
+      evaluation_.add(steps.index(), *step, *owned);
     }
   }
   const uint64_t holds_from_ms = std::max(now_ms, write.ttl_from_ms);
@@ -208,8 +265,8 @@ Verdict StepRun::prepare(const LoggedWrite& write, uint64_t now_ms) {
 Verdict StepRun::resolve(const LoggedWrite& write) {
   clear(write.leaf_hint);
   part_result_.Clear();
-  pb::Resolution resolution;
-  parse_coordination(write, resolution);
+  parse_coordination(write, resolution_);
+  const pb::Resolution& resolution = resolution_;
   resolved_label_ = planted(Bug::kSplitBatchAtMark) ? marks_.label() : resolution.label();
   uint64_t intent = resolution.intent();
   uint64_t holds_from_ms = resolution.holds_from_ms();
@@ -236,8 +293,13 @@ Verdict StepRun::resolve(const LoggedWrite& write) {
   bool is_complete = true;
   for (const ResolvedPin& resolved : resolved_pins_) {
     const pb::Pin* pin = intents_.find_pin(resolved.name.first, resolved.name.second);
-    if (pin == nullptr || pin->change() == pb::Pin::NONE) continue;
-    is_complete &= commit_pin(*pin, resolved, *branches_.find_served(pin->key()));
+    if (pin == nullptr) continue;
+    const auto fetched = std::ranges::find(resolution.rows(), pin->key(), &pb::FetchedRow::key);
+    if (fetched != resolution.rows().end() && pin->is_exclusive()) {
+      is_complete &= commit_fetched(*fetched, *branches_.find_served(pin->key()));
+    } else if (pin->change() != pb::Pin::NONE) {
+      is_complete &= commit_pin(*pin, resolved, *branches_.find_served(pin->key()));
+    }
   }
   return is_complete ? Verdict::kPassed : Verdict::kNodeMissing;
 }
@@ -268,7 +330,42 @@ bool StepRun::commit_pin(const pb::Pin& pin, const ResolvedPin& resolved, OwnedB
   return true;
 }
 
+// False if a node is missing.
+bool StepRun::commit_fetched(const pb::FetchedRow& fetched, OwnedBranch& owned) {
+  const tree::Node* leaf = tree::descend(nodes_, owned.branch, Position{fetched.key()});
+  if (leaf == nullptr) return false;
+  std::optional<tree::Row> row = leaf->find(fetched.key());
+  const bool had_row = row.has_value();
+  if (row) {
+    row->key = fetched.key();
+    row->value = first_values_.emplace_back(row->value);
+  }
+  const size_t listed_before = changes_in_turn_.size();
+  for (const pb::FetchedRow::Change& change : fetched.changes()) {
+    if (!row && change.kind() != pb::Pin::PUT) continue;
+    walk::Change& made = changes_in_turn_.emplace_back();
+    made.previous = row;
+    made.row = {.key = fetched.key()};
+    if (change.kind() == pb::Pin::ERASE) {
+      made.kind = walk::Change::Kind::kDelete;
+      row.reset();
+      continue;
+    }
+    if (row && change.keeps_expiry()) made.row = *row;
+    made.row.value = change.kind() == pb::Pin::PUT ? change.value() : row->value;
+    row = made.row;
+  }
+  if (changes_in_turn_.size() == listed_before) return true;
+  if (row) {
+    edits_.add(owned, *leaf, {ChangeKind::kPut, *row});
+  } else if (had_row) {
+    edits_.add(owned, *leaf, {ChangeKind::kDelete, {.key = fetched.key()}});
+  }
+  return true;
+}
+
 bool StepRun::commit() {
+  if (member_date_ms_) intents_.add_to_commit(*joint_commit_, fetched_changes_, *member_date_ms_);
   for (pb::Pin& pin : new_pins_) {
     if (replaced_intent_ != 0) {
       intents_.replace_pin(replaced_intent_, std::move(pin));

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -16,6 +17,7 @@
 #include "group/logged_write.h"
 #include "group/marks.h"
 #include "group/row_edits.h"
+#include "walk/change_list.h"
 
 namespace roamtree::group {
 
@@ -29,12 +31,15 @@ class StepRun {
         given_ends_(given_ends),
         marks_(marks),
         level_(level),
-        evaluation_(nodes, intents) {}
+        evaluation_(nodes, intents),
+        trial_(nodes, intents) {}
 
   // Runs those of the packed steps that the write's decision, if it has one, has not had run
   // elsewhere. If all pass, the run changes their rows and commits the decision's intents. The
   // group must serve the write's key. `now_ms` is the group's time.
   Verdict decide(const LoggedWrite& write, std::string_view steps, uint64_t now_ms);
+  // Whether those of the steps whose keys are served here would fail, if they were run now.
+  bool would_fail(std::string_view steps, uint64_t now_ms) const;
   // What all the steps came to, after `decide` has passed or failed.
   const pb::StepResults& results() const { return results_; }
   // When their new holds begin.
@@ -58,6 +63,10 @@ class StepRun {
   Verdict resolve(const LoggedWrite& write);
   // The label of the changes that it makes (marks.h).
   uint64_t resolved_label() const { return resolved_label_; }
+  // The dates of the request IDs whose writes it completes, if their PREPARE did not tell them.
+  const auto& resolved_dates_ms() const { return resolution_.dates_ms(); }
+  // Every change that it makes to fetched rows, of which `stage` makes only each row's last.
+  const std::vector<walk::Change>& changes_in_turn() const { return changes_in_turn_; }
   // The answer to either.
   const pb::PartResult& part_result() const { return part_result_; }
 
@@ -81,10 +90,15 @@ class StepRun {
 
   bool add_local_steps(std::string_view steps);
   bool has_small_result(std::string_view steps);
+  // Whether only some candidates of a series are served here.
+  bool divides_a_series(std::string_view steps) const;
+  bool find_joint_commit();
+  bool list_fetched_changes(const LoggedWrite& write);
   void erase_expired_rows();
   void write_rows();
   void record_commit(std::string_view deciding_key, std::string_view steps, uint64_t holds_from_ms);
   bool commit_pin(const pb::Pin& pin, const ResolvedPin& resolved, OwnedBranch& owned);
+  bool commit_fetched(const pb::FetchedRow& fetched, OwnedBranch& owned);
 
   tree::NodeSource& nodes_;
   OwnedBranches& branches_;
@@ -95,6 +109,7 @@ class StepRun {
 
   // All of these are reused from one run to the next.
   Evaluation evaluation_;
+  mutable Evaluation trial_;
   RowEdits edits_;
   pb::Decision decision_;
   pb::StepResults results_;
@@ -107,7 +122,15 @@ class StepRun {
   // Unless this is zero, each of those replaces a pin of this intent.
   uint64_t replaced_intent_ = 0;
   std::optional<pb::CommitRecord> new_commit_;
+  // The record of the joint attempt of which the write is a member, and what it adds to that.
+  const pb::CommitRecord* joint_commit_ = nullptr;
+  std::vector<FetchedChange> fetched_changes_;
+  std::optional<uint64_t> member_date_ms_;
+  pb::Resolution resolution_;
   std::vector<ResolvedPin> resolved_pins_;
+  std::vector<walk::Change> changes_in_turn_;
+  // The values of the fetched rows, which the edit may move.
+  std::deque<std::string> first_values_;
   // The new holds whose ends are not those that the deciding group gave.
   std::vector<EndSpans::Span> moved_ends_;
   uint64_t resolved_label_ = 0;

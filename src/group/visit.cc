@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/bound.h"
+#include "base/check.h"
 #include "base/probes.h"
 #include "group/run_search.h"
 #include "roamtree/client.h"
@@ -45,7 +46,7 @@ class ClaimSearch final : private SpanKeys {
     place.clear_at_border();
     for (; walk::span_at(travel_, place.span()) != nullptr; place.set_span(place.span() + 1)) {
       if (walk::has_passed(place, place.span())) continue;
-      const RunFound found = search(place.span(), place.offset());
+      const RunFound found = travel_.apart() ? gather(place) : search(place.span(), place.offset());
       place.set_offset(found.offset);
       switch (found.verdict) {
         case Found::kNone:
@@ -71,8 +72,24 @@ class ClaimSearch final : private SpanKeys {
 
   RunFound search(uint32_t span, uint32_t from) {
     span_ = walk::span_at(travel_, span);
-    return find_run(*this, {walk::size_of(*span_), travel_.count(), travel_.leave_no_single()},
-                    from);
+    return find_run(*this, {walk::size_of(*span_), run_length(), travel_.leave_no_single()}, from);
+  }
+
+  uint32_t run_length() const { return travel_.apart() ? 1 : travel_.count(); }
+
+  // Adds the absent keys of the place's span to those that have been found, until they are enough.
+  RunFound gather(pb::Place& place) {
+    for (uint32_t from = place.offset();;) {
+      const RunFound found = search(place.span(), from);
+      if (found.verdict != Found::kFree) return found;
+      from = found.offset + 1;
+      // Spans may overlap.
+      if (!gathered_.insert(walk::key_of(*span_, found.offset)).second) continue;
+      place.add_found_spans(place.span());
+      place.add_found_offsets(found.offset);
+      if (static_cast<uint32_t>(place.found_spans_size()) < travel_.count()) continue;
+      return {gathered_.size() == travel_.count() ? Found::kFree : Found::kAtBorder, found.offset};
+    }
   }
 
   // Notes the later spans that are full here, as far as the first that may not be. False if a node
@@ -91,9 +108,14 @@ class ClaimSearch final : private SpanKeys {
 
   VisitPlan claim(const pb::Place& place) const {
     VisitPlan plan{.ttl_ms = travel_.ttl_ms()};
-    plan.result.mutable_claimed()->set_span(place.span());
-    plan.result.mutable_claimed()->set_offset(place.offset());
-    walk::append_inserts(travel_, *span_, place.offset(), plan.inserts);
+    pb::Place& claimed = *plan.result.mutable_claimed();
+    claimed.set_span(place.span());
+    claimed.set_offset(place.offset());
+    if (travel_.apart()) {
+      *claimed.mutable_found_spans() = place.found_spans();
+      *claimed.mutable_found_offsets() = place.found_offsets();
+    }
+    RT_CHECK(walk::append_inserts(travel_, claimed, plan.inserts));
     return plan;
   }
 
@@ -122,7 +144,7 @@ class ClaimSearch final : private SpanKeys {
         group_.intents.blocks(key_, leaf_->high(), Access::kRead)) {
       return start;
     }
-    const uint32_t count = travel_.count();
+    const uint32_t count = run_length();
     const uint32_t size = walk::size_of(*span_);
     for (size_t last = leaf_->lower_bound(key_) + count - 1;
          last < leaf_->count() && start + count <= size; last += count, start += count) {
@@ -148,7 +170,7 @@ class ClaimSearch final : private SpanKeys {
         group_.intents.blocks(key_, is_present ? Access::kRead : Access::kWrite)) {
       return planted(Bug::kClaimPastIntents) ? State::kPresent : State::kPinned;
     }
-    if (row && !is_present && (offset < run_start_ || offset >= run_start_ + travel_.count())) {
+    if (row && !is_present && (offset < run_start_ || offset >= run_start_ + run_length())) {
       RT_REACHED("claim: a hold beside a run had ended");
       ended_neighbours_.insert(key_);
     }
@@ -168,6 +190,8 @@ class ClaimSearch final : private SpanKeys {
   // Whether a run would leave a single has been judged as if these were absent. So they are erased,
   // since a key that was seen gone must not return.
   std::set<std::string> ended_neighbours_;
+  // For a claim of keys apart: those that this visit has found absent.
+  std::set<std::string> gathered_;
 };
 
 // Shortens the range to end at its first pinned key. False if nothing is left.

@@ -292,8 +292,11 @@ bool WriteApplier::conclude(const LoggedWrite& write, tree::Edit& edit, ApplyRes
 bool WriteApplier::write_part(const LoggedWrite& write, tree::Edit& edit,
                               ApplyResult& apply_result) {
   uint64_t date_ms = 0;
+  bool fetches = false;
   if (write.kind == pb::Write::PREPARE) {
-    date_ms = parsed<pb::Prepare>(write.coordination).date_ms();
+    const auto request = parsed<pb::Prepare>(write.coordination);
+    date_ms = request.date_ms();
+    fetches = request.fetches();
     if (is_kept_out(write, date_ms, apply_result)) return true;
   }
   const Verdict verdict = write.kind == pb::Write::PREPARE
@@ -307,15 +310,25 @@ bool WriteApplier::write_part(const LoggedWrite& write, tree::Edit& edit,
   }
   if (write.kind == pb::Write::RESOLVE) {
     stream_.relabel(std::max<uint64_t>(step_run_.resolved_label(), 1));
+    stream_.note_in_turn(step_run_.changes_in_turn());
   } else if (verdict == Verdict::kPassed) {
     apply_result.holds_met = given_ends_.met_by(write.value, step_run_.as_of_ms());
     if (!apply_result.holds_met) return false;
   }
   if (!step_run_.stage(edit, level_)) return false;
-  if (date_ms != 0 && !time_.is_too_new(write.key, date_ms)) time_.note_used(date_ms);
+  const auto note_date = [&](uint64_t used_ms) {
+    if (used_ms != 0 && !time_.is_too_new(write.key, used_ms)) time_.note_used(used_ms);
+  };
+  note_date(date_ms);
+  if (write.kind == pb::Write::RESOLVE) std::ranges::for_each(step_run_.resolved_dates_ms(), note_date);
   commit_step_run(edit.row_change());
   apply_result.result.set_done(verdict == Verdict::kPassed);
   serialize(step_run_.part_result(), *apply_result.result.mutable_value());
+  if (fetches) {
+    pb::PartResult rest;
+    rest.set_barred_through_ms(time_.last_barred_ms(pb::DateSet::RESTORED));
+    rest.AppendToString(apply_result.result.mutable_value());
+  }
   apply_result.outcome.kind = outcome_of(apply_result.result);
   apply_result.status = status_of(apply_result.result);
   return true;

@@ -107,6 +107,9 @@ class WriteApplier {
   [[nodiscard]] bool redo(const LoggedWrite& write, const Redo& redo, tree::Edit& edit,
                           ApplyResult& apply_result);
   bool would_answer_unrun(const LoggedWrite& write) const;
+  bool would_fail(std::string_view steps, uint64_t now_ms) const {
+    return step_run_.would_fail(steps, now_ms);
+  }
   VisitPlan plan_visit(const LoggedWrite& write, uint64_t now_ms) const;
   void prefetch(const LoggedWrite& write) const;
 

@@ -30,6 +30,8 @@ struct Counters {
   // Attempts at writes that span groups, and those of them that gave way to an earlier one.
   uint64_t attempts = 0;
   uint64_t attempts_that_gave_way = 0;
+  // Requests for contended keys, each on behalf of many attempts.
+  uint64_t fetches_of_keys = 0;
   // Answers to readers of the stream of changes, the changes in them, and the cursors that could
   // not be read from.
   uint64_t stream_reads = 0;

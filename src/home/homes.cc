@@ -299,6 +299,12 @@ void Homes::explain_refusal(const pb::Continuation& continuation, pb::Reply& rep
   }
 }
 
+void Homes::list_prepared(pb::ServerStatus& status) const {
+  for (replica::Replica* replica : replicas_.replicas()) {
+    if (const Home* home = GroupStateMachine::of(*replica).home()) home->list_prepared(status);
+  }
+}
+
 PeerId Homes::leader_of(GroupId group) {
   if (!awaits_leader(group)) return move_channel_.leader_of(group);
   const PeerId member = member_in_touch(*replicas_.find(group), group, directory_, transport_);

@@ -6,6 +6,7 @@
 #include "base/era.h"
 #include "base/ids.h"
 #include "base/keys.h"
+#include "proto/atomic.pb.h"
 #include "proto/walk.pb.h"
 #include "roamtree/client.h"
 #include "tree/changes.h"
@@ -86,6 +87,9 @@ inline bool are_well_formed_values(std::string_view value, std::string_view if_v
 
 // Whether a continuation from outside is one that a client of ours could have sent.
 bool is_well_formed(const pb::Continuation& continuation);
+bool is_well_formed_row(const pb::FetchedRow& row);
+// The most in a forecast.
+inline constexpr int kMostSamples = 256;
 
 // Roughly the memory that a continuation takes, which may be many times its size on the wire. Every
 // queue of continuations is bounded by this measure.

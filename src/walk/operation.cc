@@ -14,6 +14,20 @@ bool needs_room_for_claims(const pb::Continuation& continuation) {
   return steps.size() > kMaxStepBytes && !are_well_formed_steps(steps, kTravel);
 }
 
+FeatureLevel level_of(const pb::Continuation& continuation) {
+  FeatureLevel level = traits_of(continuation).level;
+  for (StepReader steps(steps_of(continuation)); const auto step = steps.next();) {
+    level = std::max(level, step->level());
+  }
+  const pb::Write& write = continuation.write();
+  const bool is_apart = write.kind() == pb::Write::CLAIM &&
+                        parse_travel(write.kind(), continuation.key(), write.value())
+                            .value_or(pb::Travel())
+                            .apart();
+  return is_apart || continuation.forecast().rows_per_sample() != 0 ? std::max(level, kAbsentKeys)
+                                                                : level;
+}
+
 KeyRanges keys_touched(pb::Write::Kind kind, std::string_view key, std::string_view value) {
   switch (kind) {
     case pb::Write::PUT:

@@ -138,6 +138,9 @@ inline Traits traits_of(const pb::Continuation& continuation) {
   return {.heading = Heading::kLookup};
 }
 
+// The level in its traits, or a higher one if some of its steps or arguments need that.
+FeatureLevel level_of(const pb::Continuation& continuation);
+
 inline bool changes_state(const pb::Continuation& continuation) {
   return traits_of(continuation).changes_state;
 }

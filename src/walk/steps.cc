@@ -1,6 +1,7 @@
 #include "walk/steps.h"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "roamtree/client.h"
@@ -12,12 +13,25 @@ namespace {
 // All of a step but its key and value: its kind, three varints and the three numbers of an `add`.
 constexpr size_t kMaxFramingBytes = 1 + 3 * tree::kMaxVarintBytes + 3 * sizeof(int64_t);
 
+// A candidate ends with these flags, and the first of a series then with its `wanted`.
+constexpr uint8_t kBeginsSeries = 1;
+constexpr uint8_t kEndsSeries = 2;
+
+bool take_place_in_series(std::string_view& from, StepView& step) {
+  uint8_t flags = 0;
+  if (!tree::take_fixed(from, flags) || flags > (kBeginsSeries | kEndsSeries)) return false;
+  step.ends_series = (flags & kEndsSeries) != 0;
+  return (flags & kBeginsSeries) == 0 || tree::take_fixed(from, step.wanted.emplace());
+}
+
 bool take_step(std::string_view& from, StepView& step) {
-  if (!tree::take_fixed(from, step.kind) || step.kind > StepKind::kGet) return false;
+  if (!tree::take_fixed(from, step.kind)) return false;
+  if (step.kind > StepKind::kGet && !step.is_candidate()) return false;
   if (!tree::take_sized(from, kMaxKeyBytes, step.key) || step.key.empty()) return false;
   if (step.has_value() && !tree::take_sized(from, kMaxValueBytes, step.value)) return false;
   if (step.has_ttl() && !tree::take_varint(from, step.ttl_ms)) return false;
   if (step.ttl_ms > static_cast<uint64_t>(kMaxTtl.count())) return false;
+  if (step.is_candidate()) return take_place_in_series(from, step);
   return step.kind != StepKind::kAdd ||
          (tree::take_fixed(from, step.delta) && tree::take_fixed(from, step.bounds.min) &&
           tree::take_fixed(from, step.bounds.max));
@@ -45,6 +59,11 @@ void append_step(const StepView& step, std::string& packed) {
   if (step.kind == StepKind::kAdd) {
     to = tree::put_fixed(to, step.delta);
     to = tree::put_fixed(tree::put_fixed(to, step.bounds.min), step.bounds.max);
+  }
+  if (step.is_candidate()) {
+    const uint8_t flags = (step.wanted ? kBeginsSeries : 0) | (step.ends_series ? kEndsSeries : 0);
+    to = tree::put_fixed(to, flags);
+    if (step.wanted) to = tree::put_fixed(to, *step.wanted);
   }
   packed.resize(to - packed.data());
 }
@@ -82,9 +101,27 @@ uint64_t least_ttl_ms(std::string_view packed) {
   return least;
 }
 
+bool has_candidates(std::string_view packed) {
+  for (StepReader steps(packed); const std::optional<StepView> step = steps.next();) {
+    if (step->is_candidate()) return true;
+  }
+  return false;
+}
+
+bool divides_a_series(std::string_view packed,
+                      absl::FunctionRef<uint64_t(std::string_view key)> place_of) {
+  uint64_t place = 0;
+  for (StepReader steps(packed); const std::optional<StepView> step = steps.next();) {
+    if (!step->is_candidate()) continue;
+    const uint64_t previous = std::exchange(place, place_of(step->key));
+    if (!step->wanted && place != previous) return true;
+  }
+  return false;
+}
+
 bool may_store_a_value(std::string_view packed) {
   for (StepReader steps(packed); const std::optional<StepView> step = steps.next();) {
-    if (step->kind <= StepKind::kPut || step->kind == StepKind::kAdd) return true;
+    if (step->puts() || step->kind == StepKind::kAdd) return true;
   }
   return false;
 }

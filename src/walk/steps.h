@@ -4,6 +4,8 @@
 // Each step stands alone, so two packed strings, one appended to the other, are a packed string.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -27,8 +29,10 @@ constexpr size_t most_output_bytes(FeatureLevel level) {
   return kMaxResultBytes + (level >= kRoomForClaims ? kMaxValueBytes : 0);
 }
 
-// As AtomicStep, but it owns none of its bytes.
+// As AtomicStep, but it owns none of its bytes. An insert-any is packed as a *series* of
+// *candidates*, one for each key of its span and in their order, so that every step has one key.
 struct StepView {
+  // For an insert-any, this lacks the key and the place in the series.
   static StepView of(const AtomicStep& step);
 
   StepKind kind = StepKind::kGet;
@@ -38,11 +42,17 @@ struct StepView {
   uint64_t ttl_ms = 0;
   int64_t delta = 0;
   Bounds bounds;
+  // For the first candidate of a series: how many keys are to be inserted.
+  std::optional<uint16_t> wanted;
+  bool ends_series = false;
 
-  bool writes() const { return kind <= StepKind::kTouch; }
+  bool is_candidate() const { return kind == StepKind::kInsertAny; }
+  FeatureLevel level() const { return is_candidate() ? kAbsentKeys : kFirstFeatureLevel; }
+  bool puts() const { return kind <= StepKind::kPut || is_candidate(); }
+  bool writes() const { return kind <= StepKind::kTouch || puts(); }
   // Whether it does and answers the same, whatever its key holds.
   bool is_blind() const { return kind == StepKind::kPut || kind == StepKind::kErase; }
-  bool has_value() const { return kind <= StepKind::kPut || kind == StepKind::kExpect; }
+  bool has_value() const { return puts() || kind == StepKind::kExpect; }
   bool has_ttl() const { return writes() && kind != StepKind::kErase; }
   bool operator==(const StepView&) const = default;
 };
@@ -78,6 +88,10 @@ uint64_t least_ttl_ms(std::string_view packed);
 inline std::string_view first_key_of(std::string_view packed) {
   return StepReader(packed).next().value_or(StepView{}).key;
 }
+bool has_candidates(std::string_view packed);
+// Whether the candidates of some series have keys in different places.
+bool divides_a_series(std::string_view packed,
+                      absl::FunctionRef<uint64_t(std::string_view key)> place_of);
 // Whether any of them is an insert, a put or an add.
 bool may_store_a_value(std::string_view packed);
 KeyRanges keys_of_steps(std::string_view packed);

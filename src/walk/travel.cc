@@ -27,6 +27,10 @@ bool is_well_formed_claim(const pb::Travel& travel, std::string_view steps, Feat
   if (travel.value().size() > kMaxValueBytes || !place.key().empty()) return false;
   if (travel.ttl_ms() > static_cast<uint64_t>(kMaxTtl.count())) return false;
   if (!are_well_formed_steps(steps, level)) return false;
+  const uint32_t found = place.found_spans_size();
+  if (place.found_spans_size() != place.found_offsets_size() || found >= travel.count()) {
+    return false;
+  }
   if (size_t{travel.first_span()} + travel.spans().size() > kMaxSpans) return false;
   uint64_t keys = 0;
   for (const pb::Span& span : travel.spans()) {
@@ -91,13 +95,28 @@ size_t run_bytes(const pb::Travel& travel, const pb::Span& span) {
   return travel.count() * (key_bytes + travel.value().size());
 }
 
-void append_inserts(const pb::Travel& travel, const pb::Span& span, uint32_t offset,
-                    std::string& steps) {
+void append_insert(const pb::Travel& travel, std::string_view key, std::string& steps) {
+  append_step({StepKind::kInsert, key, travel.value(), travel.ttl_ms()}, steps);
+}
+
+bool append_inserts(const pb::Travel& travel, const pb::Place& claimed, std::string& steps) {
   std::string key;
   for (uint32_t index = 0; index < travel.count(); index++) {
-    spell_key(span, offset + index, key);
-    append_step({StepKind::kInsert, key, travel.value(), travel.ttl_ms()}, steps);
+    const auto [span_index, offset] = claimed_key(claimed, index);
+    const pb::Span* span = span_at(travel, span_index);
+    if (span == nullptr) return false;
+    spell_key(*span, offset, key);
+    append_insert(travel, key, steps);
   }
+  return true;
+}
+
+std::pair<uint32_t, uint32_t> claimed_key(const pb::Place& claimed, uint32_t index) {
+  const int at = static_cast<int>(index);
+  if (at < std::min(claimed.found_spans_size(), claimed.found_offsets_size())) {
+    return {claimed.found_spans(at), claimed.found_offsets(at)};
+  }
+  return {claimed.span(), claimed.offset() + index};
 }
 
 const pb::Span* span_at(const pb::Travel& travel, uint32_t index) {

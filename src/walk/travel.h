@@ -28,12 +28,16 @@
 // that finds a run is a write of several steps (home/atomic/coordinator.h): the claim's own, and an
 // insert for each key. So the group of the run decides, and no key of a span is pinned, unless a
 // run reaches beyond one branch (client/border_run.h).
+//
+// A claim of keys *apart* notes in its place the absent keys that it finds. If one visit finds them
+// all, it inserts them. Otherwise the caller tries to, and looks again if one has been taken.
 #pragma once
 
 #include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/features.h"
 #include "base/key_ranges.h"
@@ -61,9 +65,13 @@ std::string travel_value(const pb::Travel& travel, std::string_view steps);
 uint64_t least_ttl_ms(const pb::Travel& travel, std::string_view steps);
 // What the keys and values of one run of this span come to.
 size_t run_bytes(const pb::Travel& travel, const pb::Span& span);
-// Appends the packed steps that insert the claim's run at this offset.
-void append_inserts(const pb::Travel& travel, const pb::Span& span, uint32_t offset,
-                    std::string& steps);
+// The span and the offset of one of the keys that a claim takes at this place.
+std::pair<uint32_t, uint32_t> claimed_key(const pb::Place& claimed, uint32_t index);
+// Appends the packed step that inserts one key of the claim.
+void append_insert(const pb::Travel& travel, std::string_view key, std::string& steps);
+// The same for all those keys. False if one is not on the travel's page.
+[[nodiscard]] bool append_inserts(const pb::Travel& travel, const pb::Place& claimed,
+                                  std::string& steps);
 
 // The span of this index among all of the claim's. Null unless it is on the travel's page.
 const pb::Span* span_at(const pb::Travel& travel, uint32_t index);

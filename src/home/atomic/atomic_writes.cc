@@ -2,23 +2,37 @@
 
 #include <algorithm>
 
+#include "base/probes.h"
 #include "base/serialize.h"
 #include "home/atomic/older_parts.h"
 
 namespace roamtree::home {
+namespace {
+
+// Between two rounds of asking attempts to give up their pins.
+constexpr Duration kRevocationInterval = 5ms;
+
+std::string decision_only_to_fail() {
+  pb::Decision decision;
+  decision.set_is_only_to_fail(true);
+  return serialize(decision);
+}
+
+}  // namespace
 
 bool AtomicWrites::write(pb::Continuation& continuation, const group::OwnedBranch& owned,
                          Instant now) {
-  const pb::Write& write = continuation.write();
-  if (write.kind() == pb::Write::PREPARE) return prepare(continuation, owned, now);
-  if (write.kind() == pb::Write::RESOLVE) {
-    // The holds that a pin would write have been shifted already, and must not be again.
-    return !leadership_.is_shifting_holds() &&
-           writer_.write(continuation, owned, now, write.coordination());
+  const FeatureLevel level = leadership_.group().level();
+  if (level < kNewestFeatureLevel && level < walk::level_of(continuation)) return false;
+  const pb::Write::Kind kind = continuation.write().kind();
+  if (kind == pb::Write::PREPARE) return prepare(continuation, owned, now);
+  if (kind == pb::Write::RESOLVE) return resolve(continuation, owned, now);
+  // A joint attempt waits for its members' own keys too.
+  if (!gate_.is_in_use() || coordinator_.names_contended_key(continuation)) {
+    return begin_or_log(continuation, owned, now);
   }
-  if (!gate_.is_in_use()) return begin_or_log(continuation, owned, now);
-  const Reservations::Waiter waiter = gate_.identify(continuation, nullptr);
-  if (gate_.admit(continuation, waiter, nullptr, now) != PinGate::Passage::kGo ||
+  const Reservations::Waiter waiter = gate_.identify(continuation);
+  if (gate_.admit(continuation, waiter, {}, now) != PinGate::Passage::kGo ||
       !begin_or_log(continuation, owned, now)) {
     return false;
   }
@@ -37,20 +51,27 @@ Progress AtomicWrites::write(group::LoggedWrite& write, const tree::Node* leaf,
 
 bool AtomicWrites::begin_or_log(pb::Continuation& continuation, const group::OwnedBranch& owned,
                                 Instant now) {
-  if (!walk::steps_of(continuation).empty()) {
-    if (coordinator_.needs_attempt(continuation))
-      return coordinator_.begin(continuation, owned, now);
+  std::string coordination;
+  if (const std::string_view steps = walk::steps_of(continuation); !steps.empty()) {
+    if (coordinator_.needs_attempt(continuation)) {
+      const group::Group& group = leadership_.group();
+      if (group.level() < kJointAttempts || !group.would_fail(steps, leadership_.time_ms())) {
+        return coordinator_.begin(continuation, owned);
+      }
+      RT_REACHED("atomic: a write was to fail in its own group, and pinned nothing");
+      coordination = decision_only_to_fail();
+    }
     const HoldEnds::Doubt doubt = hold_ends_.doubt_about(continuation);
     if (doubt == HoldEnds::Doubt::kPassing) return false;
     if (doubt == HoldEnds::Doubt::kRecurring && coordinator_.would_run_steps(continuation)) {
-      return coordinator_.begin(continuation, owned, now);
+      return coordinator_.begin(continuation, owned);
     }
   }
   const uint64_t end_ms = hold_ends_.first_end_under(continuation, writer_.logged());
   if (hold_ends_.may_be_overtaken(continuation, end_ms, now)) return false;
   const std::deque<LoggedWrites::Entry>& logged = writer_.logged().all();
   const size_t logged_before = logged.size();
-  if (!writer_.write(continuation, owned, now)) return false;
+  if (!writer_.write(continuation, owned, now, coordination)) return false;
   if (logged.size() > logged_before) hold_ends_.note_logged(logged.back(), end_ms);
   return true;
 }
@@ -58,15 +79,19 @@ bool AtomicWrites::begin_or_log(pb::Continuation& continuation, const group::Own
 bool AtomicWrites::prepare(pb::Continuation& continuation, const group::OwnedBranch& owned,
                            Instant now) {
   prepare_.ParseFromString(continuation.write().coordination());
-  const pb::Attempt* holder = prepare_.has_other_intents() ? &prepare_.attempt() : nullptr;
-  const Reservations::Waiter waiter = gate_.identify(continuation, &prepare_.attempt());
+  if (prepare_.fetches() && leadership_.group().level() < kJointAttempts) return false;
+  const Reservations::Waiter waiter = PinGate::identify(continuation, prepare_);
   const bool is_second_run = prepare_.replaced_intent() != 0;
-  const PinGate::Passage passage =
-      gate_.admit(continuation, waiter, holder, now, /*makes_pins=*/!is_second_run);
+  const PinGate::Asker asker{prepare_.has_other_intents() ? &prepare_.attempt() : nullptr,
+                             prepare_.waiting(), /*makes_pins=*/!is_second_run};
+  const PinGate::Passage passage = gate_.admit(continuation, waiter, asker, now);
   if (passage == PinGate::Passage::kWait) return false;
   if (passage == PinGate::Passage::kGiveWay) {
     pb::PartResult result;
     result.set_must_give_way(true);
+    if (prepare_.waiting() == pb::Prepare::NEVER) {
+      result.mutable_busy_steps()->Add(gate_.busy_steps().begin(), gate_.busy_steps().end());
+    }
     pb::Reply& reply = responder_.answer(leadership_, continuation, owned);
     reply.set_status(pb::Reply::NO);
     reply.set_value(serialize(result));
@@ -83,8 +108,22 @@ bool AtomicWrites::prepare(pb::Continuation& continuation, const group::OwnedBra
   if (!writer_.write(continuation, owned, now, serialize(prepare_))) return false;
   gate_.release(waiter);
   if (logged.size() > logged_before) {
-    gate_.note_logged(*logged.back().continuation, logged.back().index);
+    gate_.note_prepare(*logged.back().continuation, prepare_.fetches(), logged.back().index, now);
   }
+  return true;
+}
+
+bool AtomicWrites::resolve(pb::Continuation& continuation, const group::OwnedBranch& owned,
+                           Instant now) {
+  // The holds that a pin would write have been shifted already, and must not be again.
+  if (leadership_.is_shifting_holds()) return false;
+  const std::string& coordination = continuation.write().coordination();
+  resolution_.ParseFromString(coordination);
+  if (!resolution_.rows().empty() && leadership_.group().level() < kJointAttempts) return false;
+  const std::deque<LoggedWrites::Entry>& logged = writer_.logged().all();
+  const size_t logged_before = logged.size();
+  if (!writer_.write(continuation, owned, now, coordination)) return false;
+  if (logged.size() > logged_before) gate_.note_resolution(resolution_, logged.back().index);
   return true;
 }
 
@@ -92,6 +131,11 @@ Instant AtomicWrites::turn(Instant now) {
   Instant wake = coordinator_.turn(now);
   wake = std::min(wake, hold_ends_.end_turn(now));
   if (gate_.turn(now)) wake = now;
+  if (gate_.awaits_revocable_pins() && now >= next_revocation_) {
+    next_revocation_ = now + kRevocationInterval;
+    for (const auto& [intent, pin] : gate_.take_awaited_pins()) resolver_.ask_to_give_up(pin);
+  }
+  if (gate_.awaits_revocable_pins()) wake = std::min(wake, next_revocation_);
   wake = std::min(wake, resolver_.turn(now));
   resolver_.flush();
   requests_.flush();

@@ -21,8 +21,8 @@ class AtomicWrites {
         requests_(walker, random),
         gate_(leadership),
         resolver_(leadership, requests_),
-        coordinator_(leadership, writer, gate_, hold_ends, mark_gate, resolver_, requests_,
-                     responder, waiting, walker, clock, random) {}
+        coordinator_({leadership, writer, gate_, hold_ends, mark_gate, resolver_, requests_,
+                      responder, waiting, walker, clock, random}) {}
 
   // As Writer::write.
   bool write(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
@@ -40,6 +40,7 @@ class AtomicWrites {
  private:
   bool begin_or_log(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
   bool prepare(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
+  bool resolve(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
 
   const Leadership& leadership_;
   Writer& writer_;
@@ -51,8 +52,10 @@ class AtomicWrites {
   PinGate gate_;
   Resolver resolver_;
   Coordinator coordinator_;
-  // Reused for each PREPARE.
+  Instant next_revocation_{};
+  // Reused for each write.
   pb::Prepare prepare_;
+  pb::Resolution resolution_;
 };
 
 }  // namespace roamtree::home

@@ -23,6 +23,15 @@
 // in one group. This follows Sinfonia's minitransactions, with the coordinator's log as in
 // two-phase commit with presumed abort.
 //
+// A write whose steps would fail in its own group makes no attempt. It is logged at once, to fail.
+//
+// Rivals never time out to begin again, and wait in no cycle (pin_gate.h). The parts of step 1 are
+// only *tries*, which never wait. If one finds a key busy, the write leaves that key to a joint
+// attempt, which waits for it once for many writes (joint_attempts.h). If that cannot be done, the
+// write takes its keys in their order, one group at a time. While it waits at its home, it has pins
+// out of that order. So it begins again if a rival asks for one, each time in a surer way (Way, in
+// attempt.h), and the last way has no such pins.
+//
 // An abort is never logged. A group whose intent grows old asks the deciding key's home, in a
 // confirmed read. That says "commit" if a commit record lists the intent, "open" if it is itself
 // making the attempt, and otherwise "abort" (resolver.h). The last is safe, because of 1 and 2
@@ -47,7 +56,11 @@
 // Failures:
 //
 //   - If a part is refused or unanswered, the attempt ends, and the caller is told to try again.
-//   - If the attempt must give way to an earlier one, the home pauses, and makes another.
+//   - Every wait is lengthened by the time that the disks take (requests.h).
+//   - A member of a joint attempt is refused in time for its caller, like any write that waits. It
+//     keeps its intents and its place for a moment, for that caller's next attempt.
+//   - If its key moves, or a claim loses the run that it was to pin, the home pauses, and makes
+//     another attempt. So it does to give way to a rival, below the feature level kJointAttempts.
 //   - If a hold that the steps have found may end before the decision, or should have ended with
 //     one that they have found gone, the attempt pins the keys of the deciding group too, and has
 //     all its steps run again (part_holds.h).
@@ -61,49 +74,34 @@
 //     is left, so nothing stays pinned, but the write may be half applied.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include <deque>
 #include <map>
-#include <string>
+#include <queue>
 #include <utility>
 #include <vector>
 
-#include "home/atomic/hold_ends.h"
-#include "home/atomic/part_holds.h"
-#include "home/atomic/pin_gate.h"
-#include "home/atomic/requests.h"
-#include "home/atomic/resolver.h"
-#include "home/marks/mark_gate.h"
-#include "home/writer.h"
+#include "home/atomic/decider.h"
+#include "home/atomic/joint_attempts.h"
+#include "home/atomic/part_sender.h"
 
 namespace roamtree::home {
 
 class Coordinator {
  public:
-  // A write whose attempt has given way goes back to `waiting`.
-  Coordinator(Leadership& leadership, Writer& writer, PinGate& gate, HoldEnds& hold_ends,
-              MarkGate& mark_gate, Resolver& resolver, Requests& requests, Responder& responder,
-              WaitQueue& waiting, walk::Walker& walker, const Clock& clock, Random& random)
-      : leadership_(leadership),
-        writer_(writer),
-        gate_(gate),
-        hold_ends_(hold_ends),
-        mark_gate_(mark_gate),
-        resolver_(resolver),
-        requests_(requests),
-        responder_(responder),
-        waiting_(waiting),
-        walker_(walker),
-        clock_(clock),
-        random_(random) {}
+  explicit Coordinator(const Collaborators& home);
 
   // Whether some of the write's steps are on keys that this group does not serve.
   bool needs_attempt(const pb::Continuation& write) const;
   // Whether its steps would run, if it were logged now.
   bool would_run_steps(const pb::Continuation& write) const;
+  bool names_contended_key(const pb::Continuation& write) const {
+    return !joints_.contended_key_of(write).empty();
+  }
   // Takes the write, or returns false if it must wait. `owned` holds its key, and is not sealed.
-  bool begin(pb::Continuation& write, const group::OwnedBranch& owned, Instant now);
+  bool begin(pb::Continuation& write, const group::OwnedBranch& owned);
   // Answers an OutcomeQuery that has been confirmed.
   void tell_outcome(const pb::Continuation& query, const group::OwnedBranch& owned);
   // Whether an attempt that is ready rests on a hold whose end is near.
@@ -113,103 +111,44 @@ class Coordinator {
   void step_down(std::vector<pb::Continuation>& waiting);
 
  private:
-  // Some steps of a write: their places in it, which rise, and the steps themselves, packed.
-  struct Part {
-    std::vector<uint32_t> indexes;
-    std::string steps;
-    // As in pb::Prepare.
-    uint64_t replaced_intent = 0;
-    uint64_t as_of_ms = 0;
-    // How far that may be ahead of its group's time, which must reach it before the steps are run.
-    uint64_t ahead_ms = 0;
-  };
-  struct Intent {
-    uint64_t name = 0;
-    // Of its steps, only the keys are kept.
-    Part part;
-    PartTime time;
-    Instant answered_at;
-    pb::HoldsMet met;
-  };
-  // The last two are the second way of part_holds.h.
-  enum class Stage { kFirstRun, kPinningOwnKeys, kSecondRun };
-  struct Attempt {
-    pb::Continuation write;
-    pb::Attempt name;
-    uint64_t request = 0;
-    size_t bytes = 0;
-    Instant began_at;
-    // The group's time then.
-    uint64_t began_ms = 0;
-    Stage stage = Stage::kFirstRun;
-    // Taken after its stage had ended, if it needs to know the time.
-    std::optional<raft::ReadTicket> asked_time;
-    // When the first hold that its parts have found may end.
-    Instant holds_end_at = kNever;
-    // How many parts have been sent, and how many of those are yet to answer.
-    int sent = 0;
-    int awaited = 0;
-    pb::Decision decision;
-    // Those of the decision's parts, and those that are yet to be replaced.
-    std::vector<Intent> intents;
-    size_t output_bytes = 0;
-    // Until when its decision may wait to be logged, once it is ready.
-    Instant give_up_at = kNever;
-    // Taken once it has all its intents, so that a mark has those if it has the decision.
-    MarkGate::Ticket ticket;
-    bool is_logged = false;
-    bool met_congestion = false;
-
-    // Whether applying its decision will read and change rows of the deciding group.
-    bool runs_own_steps() const {
-      return stage == Stage::kFirstRun && !decision.results().has_failure();
-    }
-  };
-
-  void prepare(Attempt& attempt, const Part& part);
-  void take_answer(uint64_t id, const Part& part, Instant asked_at, const pb::Reply& reply);
-  void take_results(Attempt& attempt, const Part& part, pb::PartResult& result);
-  static Part steps_where(const Attempt& attempt,
-                          absl::FunctionRef<bool(uint32_t index, std::string_view key)> is_wanted);
+  Attempt* find(uint64_t id);
+  bool meet_open_attempt(pb::Continuation& write, Attempt& open);
+  void start(pb::Continuation& write, const group::OwnedBranch& owned, const Lessons& lessons);
+  void go_on(Attempt& attempt, PartSender::Next next, const pb::Reply& reply);
   void end_stage(Attempt& attempt);
-  // The present, by this clock or by the members' if it has been paused. Empty until a majority has
-  // spoken since the attempt's stage ended.
-  std::optional<Instant> confirmed_now(Attempt& attempt);
-  // For each intent, the time of its group at this instant, or zero if it has told none.
-  static std::vector<uint64_t> times_of(const Attempt& attempt, Instant now);
-  // Those of the intents that have met any hold.
-  std::vector<PartView> views_of(const Attempt& attempt, Instant now) const;
+  void set_member_timer(Attempt& attempt, Duration time);
+  void time_out_members(Instant now);
   // These return false if the attempt must wait.
-  bool pin_own_keys(Attempt& attempt);
-  bool run_again(Attempt& attempt);
-  bool log_decision(Attempt& attempt, const group::OwnedBranch& owned, Instant now);
   bool decide(Attempt& attempt, Instant now);
+  bool pin_own_keys(Attempt& attempt);
+  bool run_again(Attempt& attempt, Instant now);
+  bool log_decision(Attempt& attempt, Instant now);
+  void decide_members(JointAttempt& joint, Instant now);
+  bool sort_out_members(JointAttempt& joint, Instant now, std::vector<Attempt*>& ready);
+  void revoke(Attempt& attempt, std::string_view awaited_key);
   void finish_applied();
   void refuse(Attempt& attempt, pb::Reply::Status status);
+  void refuse_for_part(Attempt& attempt, const pb::Reply& reply);
   void give_way(Attempt& attempt);
+  void begin_again(Attempt& attempt);
   void end(Attempt& attempt, const pb::CommitRecord* commit = nullptr);
 
-  Leadership& leadership_;
-  Writer& writer_;
-  PinGate& gate_;
-  HoldEnds& hold_ends_;
-  MarkGate& mark_gate_;
-  Resolver& resolver_;
-  Requests& requests_;
-  Responder& responder_;
-  WaitQueue& waiting_;
-  walk::Walker& walker_;
-  const Clock& clock_;
-  Random& random_;
+  const Collaborators home_;
+  JointAttempts joints_;
+  PartSender parts_;
+  Decider decider_{home_};
 
   // The open attempts, by ID. One stays open until its decision has been applied.
-  std::map<uint64_t, Attempt> attempts_;
-  // Hashes of their request IDs.
-  absl::flat_hash_set<uint64_t> requests_under_way_;
+  absl::node_hash_map<uint64_t, Attempt> attempts_;
+  // The same IDs, by hashes of their request IDs.
+  absl::flat_hash_map<uint64_t, uint64_t> by_request_;
   size_t bytes_ = 0;
   // Those whose decisions are ready to be logged, and those that are in the log, in order.
   std::vector<uint64_t> ready_;
   std::deque<std::pair<replica::LogIndex, uint64_t>> logged_;
+  // When members of joint attempts give up, the soonest on top. Some entries are out of date.
+  using Timer = std::pair<Instant, uint64_t>;
+  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> member_timers_;
   bool is_near_an_end_ = false;
   // Writes that have given way, by when they go on.
   std::multimap<Instant, pb::Continuation> paused_;

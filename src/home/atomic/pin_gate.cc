@@ -18,6 +18,8 @@ constexpr Duration kContentionMemory = 100ms;
 // A caller's ID may have been made long before its write, or by a wrong clock. It puts the write no
 // further than this ahead of others, or behind them.
 constexpr uint64_t kMostHeadStartMs = 250;
+// A write that pins nothing takes no turn from anybody, so it goes before attempts of about its age.
+constexpr uint64_t kHeadStartOfWritesMs = 2 * kMostHeadStartMs;
 
 bool is_earlier(const pb::Attempt& a, const pb::Attempt& b) {
   return std::pair(a.began_ms(), a.id()) < std::pair(b.began_ms(), b.id());
@@ -25,46 +27,118 @@ bool is_earlier(const pb::Attempt& a, const pb::Attempt& b) {
 
 }  // namespace
 
-Reservations::Waiter PinGate::identify(const pb::Continuation& write,
-                                       const pb::Attempt* attempt) const {
-  if (attempt != nullptr && write.write().kind() == pb::Write::PREPARE) {
-    return {group::hash_with_seed(write.write().value(), group::hash_of(attempt->deciding_key())),
-            attempt->began_ms()};
-  }
-  const uint64_t name = write.write().nonce() != 0 ? write.write().nonce() : request_of(write);
-  if (attempt != nullptr) return {name, attempt->began_ms()};
+uint64_t PinGate::began_ms(const pb::Continuation& write) const {
   const uint64_t now_ms = std::max(leadership_.present_ms(), kMostHeadStartMs);
   const uint64_t date_ms =
       std::clamp(group::request_date_ms(group::LoggedWrite::of(write.key(), write.write())),
                  now_ms - kMostHeadStartMs, now_ms + kMostHeadStartMs);
-  return {name, date_ms - std::min<uint64_t>(date_ms, write.age_ms())};
+  return date_ms - std::min<uint64_t>(date_ms, write.age_ms());
 }
 
-PinGate::Passage PinGate::admit(const pb::Continuation& write, const Reservations::Waiter& waiter,
-                                const pb::Attempt* holder, Instant now, bool makes_pins) {
+Reservations::Waiter PinGate::identify(const pb::Continuation& write, uint64_t began_ms) const {
+  if (began_ms == 0) began_ms = this->began_ms(write);
+  return {write.write().nonce() != 0 ? write.write().nonce() : request_of(write),
+          began_ms - std::min(began_ms, kHeadStartOfWritesMs)};
+}
+
+Reservations::Waiter PinGate::identify(const pb::Continuation& write, const pb::Prepare& prepare) {
+  const pb::Attempt& attempt = prepare.attempt();
+  return {.name = group::hash_with_seed(write.write().value(), group::hash_of(attempt.deciding_key())),
+          .began_ms = attempt.began_ms(),
+          .kind = Reservations::Waiter::Kind::kPin,
+          .may_return = prepare.waiting() == pb::Prepare::FOR_LATER_ATTEMPTS};
+}
+
+void PinGate::Obstacles::add(std::string_view key, Passage its_passage) {
+  if (its_passage == Passage::kGo) return;
+  if (passage == Passage::kGo || key < first_key) first_key = key;
+  passage = std::max(passage, its_passage);
+}
+
+PinGate::Passage PinGate::admit(pb::Continuation& write, const Reservations::Waiter& waiter,
+                                const Asker& asker, Instant now) {
   if (!is_in_use()) return Passage::kGo;
-  Passage passage = pass_pins(write, makes_pins, holder, now);
-  if (makes_pins && passage == Passage::kGo &&
-      RT_REACHED_IF("atomic: a reservation kept out a pin", is_kept_out(write, waiter))) {
-    passage = holder != nullptr ? Passage::kGiveWay : Passage::kWait;
+  busy_steps_.clear();
+  Obstacles obstacles;
+  const pb::Write::Kind kind = write.write().kind();
+  // A range is cleared only as far as its first pin, so only its own key can hold it up.
+  if (kind <= pb::Write::DELETE || kind == pb::Write::TAKE || kind == pb::Write::DELETE_RANGE) {
+    const walk::StepView put{.kind = walk::StepKind::kPut, .key = write.key()};
+    obstacles.add(write.key(), pass_step(put, waiter, asker, now));
   }
-  if (passage == Passage::kWait) {
-    reservations_.reserve(
-        waiter, [&] { return keys_of(write); }, leadership_.group().intents(), now);
-  } else {
+  if (kind == pb::Write::LOAD) pass_load(write, obstacles);
+  if (kind == pb::Write::CLAIM) pass_claim(write, asker, obstacles);
+  for (walk::StepReader steps(walk::steps_of(write)); const auto step = steps.next();) {
+    const Passage passage = pass_step(*step, waiter, asker, now);
+    if (passage != Passage::kGo) busy_steps_.push_back(steps.index());
+    obstacles.add(step->key, passage);
+  }
+  if (obstacles.passage != Passage::kWait) {
+    write.clear_contended_key();
     reservations_.renew(waiter.name);
+    return obstacles.passage;
   }
-  return passage;
+  reservations_.reserve(
+      waiter, obstacles.first_key, [&] { return keys_of(write); }, leadership_.group().intents(),
+      now);
+  const auto is_reserved_too = [&](std::string_view key) { return key < obstacles.first_key; };
+  if (asker.holder != nullptr || kind == pb::Write::CLAIM || walk::any_key_of(write, is_reserved_too)) {
+    note_awaited(obstacles.first_key);
+  }
+  write.set_contended_key(std::move(obstacles.first_key));
+  return Passage::kWait;
 }
 
-bool PinGate::is_kept_out(const pb::Continuation& prepare,
-                          const Reservations::Waiter& waiter) const {
-  if (reservations_.empty()) return false;
-  for (walk::StepReader steps(walk::steps_of(prepare)); const auto step = steps.next();) {
-    const Access access = step->writes() ? Access::kWrite : Access::kRead;
-    if (reservations_.keeps_out(waiter, step->key, access)) return true;
+void PinGate::note_awaited(std::string_view key) {
+  leadership_.group().intents().visit_pins(
+      key, successor_of(key), Access::kWrite, [&](const pb::Pin& pin, uint64_t /*arrival*/) {
+        if (pin.attempt().is_revocable() && !is_ending(pin)) awaited_.try_emplace(pin.intent(), pin);
+      });
+}
+
+void PinGate::note_contended(std::string_view key, Instant now) {
+  auto found = contended_.find(key);
+  if (found == contended_.end()) found = contended_.emplace(key, Contended()).first;
+  found->second.forget_at = now + kContentionMemory;
+}
+
+std::optional<std::string> PinGate::keep(const pb::Attempt& joint, const KeyRange& keys,
+                                         Instant now) {
+  const Reservations::Waiter waiter{joint.id(), joint.began_ms(), Reservations::Waiter::Kind::kKeep,
+                                    /*may_return=*/false};
+  const group::Intents& intents = leadership_.group().intents();
+  Obstacles obstacles;
+  if (const auto key = intents.first_pinned(keys)) obstacles.add(*key, Passage::kWait);
+  if (const auto key = reservations_.first_to_be_pinned(waiter, keys)) {
+    obstacles.add(*key, Passage::kWait);
   }
-  return false;
+  for (auto key = contended_.lower_bound(keys.low);
+       key != contended_.end() && keys.contains(key->first); ++key) {
+    if (!leadership_.has_applied(key->second.pinned_at)) obstacles.add(key->first, Passage::kWait);
+  }
+  reservations_.release(waiter.name);
+  if (obstacles.passage == Passage::kGo) {
+    kept_.emplace(joint.id(), keys);
+    return std::nullopt;
+  }
+  RT_REACHED("atomic: a joint attempt waited for a key of its own group");
+  const auto wanted = [&] { return Reservations::Keys{{keys}, {keys}}; };
+  reservations_.reserve(waiter, obstacles.first_key, wanted, intents, now);
+  note_contended(obstacles.first_key, now);
+  note_awaited(obstacles.first_key);
+  return obstacles.first_key;
+}
+
+void PinGate::let_go(const pb::Attempt& joint) { has_let_go_ |= kept_.erase(joint.id()) > 0; }
+
+bool PinGate::is_kept(std::string_view key) const {
+  return std::ranges::any_of(kept_, [&](const auto& kept) { return kept.second.contains(key); });
+}
+
+bool PinGate::is_ending(const pb::Pin& pin) const {
+  return std::ranges::any_of(ending_, [&](const auto& one) {
+    return one.second == pin.intent() && !leadership_.has_applied(one.first);
+  });
 }
 
 Reservations::Keys PinGate::keys_of(const pb::Continuation& write) const {
@@ -89,67 +163,72 @@ Reservations::Keys PinGate::keys_of(const pb::Continuation& write) const {
 }
 
 // Any pin among its spans may be the next to hold the claim up.
-PinGate::Passage PinGate::pass_claim(const pb::Continuation& claim,
-                                     const pb::Attempt* holder) const {
+void PinGate::pass_claim(const pb::Continuation& claim, const Asker& asker,
+                         Obstacles& obstacles) const {
   const group::Group& group = leadership_.group();
   const auto logged = group::LoggedWrite::of(claim.key(), claim.write());
   if (!group.intents().has_pins() ||
       group.plan_visit(logged, leadership_.time_ms()).verdict != group::Verdict::kHeldUp) {
-    return Passage::kGo;
+    return;
   }
-  Passage passage = Passage::kWait;
-  if (holder == nullptr) return passage;
   for (const KeyRange& range : keys_of(claim).all) {
     group.intents().visit_pins(range.low, range.high, Access::kWrite,
                                [&](const pb::Pin& pin, uint64_t /*arrival*/) {
-                                 if (is_earlier(pin.attempt(), *holder))
-                                   passage = Passage::kGiveWay;
+                                 obstacles.add(pin.key(), pass_pin(pin, asker));
                                });
   }
-  return passage;
 }
 
-PinGate::Passage PinGate::pass_pins(const pb::Continuation& write, bool makes_pins,
-                                    const pb::Attempt* holder, Instant now) {
-  const pb::Write::Kind kind = write.write().kind();
-  // A range is cleared only as far as its first pin, so only its own key can hold it up.
-  if (kind <= pb::Write::DELETE || kind == pb::Write::TAKE || kind == pb::Write::DELETE_RANGE) {
-    return admit_step({.kind = walk::StepKind::kPut, .key = write.key()}, false, holder, now);
+void PinGate::pass_load(const pb::Continuation& load, Obstacles& obstacles) const {
+  for (tree::RowReader rows(load.write().value()); const auto row = rows.next();) {
+    if (leadership_.group().intents().blocks(row->key, Access::kWrite)) {
+      return obstacles.add(row->key, Passage::kWait);
+    }
   }
-  const group::Group& group = leadership_.group();
-  const auto logged = group::LoggedWrite::of(write.key(), write.write());
-  Passage passage = group.intents().blocks(logged) ? Passage::kWait : Passage::kGo;
-  if (kind == pb::Write::CLAIM) passage = pass_claim(write, holder);
-  for (walk::StepReader steps(walk::steps_of(write)); const auto step = steps.next();) {
-    if (group.owned_branches().find_served(step->key) == nullptr) continue;
-    passage = std::max(passage, admit_step(*step, makes_pins, holder, now));
-  }
-  return passage;
 }
 
-PinGate::Passage PinGate::admit_step(const walk::StepView& step, bool makes_pin,
-                                     const pb::Attempt* holder, Instant now) {
+PinGate::Passage PinGate::pass_pin(const pb::Pin& pin, const Asker& asker) {
+  if (asker.holder != nullptr && !asker.makes_pins && pin.attempt().id() == asker.holder->id()) {
+    return Passage::kGo;
+  }
+  const bool yields = asker.waiting == pb::Prepare::FOR_LATER_ATTEMPTS && asker.holder != nullptr &&
+                      !is_earlier(*asker.holder, pin.attempt());
+  return yields ? Passage::kGiveWay : Passage::kWait;
+}
+
+PinGate::Passage PinGate::pass_step(const walk::StepView& step, const Reservations::Waiter& waiter,
+                                    const Asker& asker, Instant now) {
   const group::Intents& intents = leadership_.group().intents();
-  Passage passage = Passage::kGo;
-  if (intents.blocks(step.key, Access::kWrite)) {
+  const bool is_pinned = intents.blocks(step.key, Access::kWrite);
+  const auto contended = contended_.find(step.key);
+  const bool will_be_pinned =
+      contended != contended_.end() && !leadership_.has_applied(contended->second.pinned_at);
+  const bool is_kept_out =
+      asker.makes_pins &&
+      (is_kept(step.key) ||
+       reservations_.keeps_out(waiter, step.key, step.writes() ? Access::kWrite : Access::kRead));
+  if ((!is_pinned && !will_be_pinned && !is_kept_out) ||
+      leadership_.group().owned_branches().find_served(step.key) == nullptr) {
+    return Passage::kGo;
+  }
+
+  Passage passage = will_be_pinned ? Passage::kWait : Passage::kGo;
+  if (is_pinned) {
     const bool writes = step.writes() || has_expired_row(step.key);
     intents.visit_pins(step.key, successor_of(step.key), writes ? Access::kWrite : Access::kRead,
                        [&](const pb::Pin& pin, uint64_t /*arrival*/) {
-                         const pb::Attempt& other = pin.attempt();
-                         if (holder != nullptr && !makes_pin && other.id() == holder->id()) return;
-                         const bool yields = holder != nullptr && !is_earlier(*holder, other);
-                         passage = std::max(passage, yields ? Passage::kGiveWay : Passage::kWait);
+                         if (asker.makes_pins && is_ending(pin)) return;
+                         RT_REACHED("atomic: a write met a pin");
+                         passage = std::max(passage, pass_pin(pin, asker));
                        });
   }
-  if (passage != Passage::kGo) {
-    RT_REACHED("atomic: a write met a pin");
-    contended_[std::string(step.key)].forget_at = now + kContentionMemory;
-    return passage;
+  if (passage == Passage::kGo && RT_REACHED_IF("atomic: a reservation kept out a pin", is_kept_out)) {
+    const bool yields = asker.waiting == pb::Prepare::FOR_LATER_ATTEMPTS && asker.holder != nullptr;
+    passage = yields ? Passage::kGiveWay : Passage::kWait;
   }
-
-  const auto found = contended_.find(step.key);
-  if (found == contended_.end()) return passage;
-  return leadership_.has_applied(found->second.pinned_at) ? passage : Passage::kWait;
+  if (passage == Passage::kGo) return passage;
+  note_contended(step.key, now);
+  return asker.waiting == pb::Prepare::NEVER ? Passage::kGiveWay : passage;
 }
 
 // A step that finds an expired row erases it, and so is a write.
@@ -161,20 +240,31 @@ bool PinGate::has_expired_row(std::string_view key) const {
   return row && tree::has_expired(row->expiry, leadership_.time_ms());
 }
 
-void PinGate::note_logged(const pb::Continuation& prepare, replica::LogIndex index) {
-  if (contended_.empty()) return;
-  for (walk::StepReader steps(walk::steps_of(prepare)); const auto step = steps.next();) {
+void PinGate::note_prepare(const pb::Continuation& write, bool fetches, replica::LogIndex index,
+                           Instant now) {
+  if (contended_.empty() && !fetches) return;
+  for (walk::StepReader steps(walk::steps_of(write)); const auto step = steps.next();) {
+    if (fetches) note_contended(step->key, now);
     const auto found = contended_.find(step->key);
     if (found != contended_.end() && step->writes()) found->second.pinned_at = index;
   }
 }
 
+void PinGate::note_resolution(const pb::Resolution& resolution, replica::LogIndex index) {
+  ending_.emplace_back(index, resolution.intent());
+  for (const auto& further : resolution.further()) ending_.emplace_back(index, further.intent());
+}
+
 bool PinGate::turn(Instant now) {
   if (!contended_.empty() && now >= next_sweep_) {
     next_sweep_ = now + kContentionMemory / 2;
-    absl::erase_if(contended_, [&](const auto& entry) { return entry.second.forget_at <= now; });
+    absl::erase_if(contended_, [&](const auto& entry) {
+      return entry.second.forget_at <= now && leadership_.has_applied(entry.second.pinned_at);
+    });
   }
-  return reservations_.turn(leadership_.group().intents(), now);
+  while (!ending_.empty() && leadership_.has_applied(ending_.front().first)) ending_.pop_front();
+  const bool has_dropped = reservations_.turn(leadership_.group().intents(), now);
+  return std::exchange(has_let_go_, false) || has_dropped;
 }
 
 bool awaits_intents(pb::Continuation& read, std::string_view low, std::string_view high,

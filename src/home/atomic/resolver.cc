@@ -44,6 +44,22 @@ std::string steps_at(std::string_view packed, const google::protobuf::RepeatedFi
 
 }  // namespace
 
+pb::Resolution resolution_of(const pb::CommitRecord& commit,
+                             const pb::CommitRecord::Intent& intent) {
+  pb::Resolution resolution;
+  resolution.set_intent(intent.name());
+  resolution.set_commits(true);
+  resolution.set_label(commit.label());
+  date_holds(commit, intent, resolution);
+  *resolution.mutable_dates_ms() = commit.dates_ms();
+  for (const pb::FetchedRow& row : intent.rows()) {
+    pb::FetchedRow& changed = *resolution.add_rows();
+    changed.set_key(row.key());
+    *changed.mutable_changes() = row.changes();
+  }
+  return resolution;
+}
+
 void Resolver::resolve(const pb::Resolution& resolution, std::string keys, Done done) {
   pb::Continuation request = requests_.make_write(pb::Write::RESOLVE, keys, serialize(resolution));
   auto handler = [this, resolution, keys = std::move(keys),
@@ -69,18 +85,14 @@ void Resolver::abort(uint64_t intent, std::string keys) {
 
 void Resolver::commit(const pb::CommitRecord& record) {
   const uint64_t attempt = record.attempt();
+  if (!incomplete_.empty()) incomplete_.erase(attempt);
   if (!commits_.try_emplace(attempt, Commit{record.deciding_key(), record.intents_size()}).second) {
     return;
   }
-  pb::Resolution resolution;
-  resolution.set_commits(true);
-  resolution.set_label(record.label());
   for (const pb::CommitRecord::Intent& intent : record.intents()) {
-    resolution.set_intent(intent.name());
-    date_holds(record, intent, resolution);
-    Remainder whole{attempt, resolution, intent.keys()};
+    Remainder whole{attempt, resolution_of(record, intent), intent.keys()};
     for (walk::StepReader steps(whole.keys); steps.next();) whole.steps++;
-    if (whole.steps > kMostStepsOfASharer) {
+    if (whole.steps > kMostStepsOfASharer || !intent.rows().empty()) {
       resolve_for_commit(std::move(whole));
       continue;
     }
@@ -189,7 +201,7 @@ void Resolver::resume_commits() {
   }
   size_t count = 0;
   group.intents().visit_commits([&](const pb::CommitRecord& record) {
-    if (commits_.contains(record.attempt()) ||
+    if (commits_.contains(record.attempt()) || incomplete_.contains(record.attempt()) ||
         group.owned_branches().find_served(record.deciding_key()) == nullptr ||
         kMostPerSweep.is_exceeded_by(++count)) {
       return;
@@ -218,12 +230,20 @@ void Resolver::ask_about_old_intents() {
   for (auto& [intent, found] : old) ask_about(*found.first, std::move(found.second));
 }
 
-void Resolver::ask_about(const pb::Pin& pin, std::string keys) {
+void Resolver::ask_to_give_up(const pb::Pin& pin) {
+  if (asked_.contains(pin.intent())) return;
+  std::string key;
+  walk::append_step({.key = pin.key()}, key);
+  ask_about(pin, std::move(key), /*is_awaited=*/true);
+}
+
+void Resolver::ask_about(const pb::Pin& pin, std::string keys, bool is_awaited) {
   asked_.insert(pin.intent());
   pb::Continuation query;
   query.set_key(pin.attempt().deciding_key());
   query.mutable_outcome_query()->set_attempt(pin.attempt().id());
   query.mutable_outcome_query()->set_intent(pin.intent());
+  if (is_awaited) query.mutable_outcome_query()->set_awaited_key(pin.key());
   auto handler = [this, intent = pin.intent(), era = pin.attempt().era(),
                   keys = std::move(keys)](const pb::Reply& reply) {
     pb::AttemptOutcome outcome;

@@ -30,6 +30,11 @@ class Resolver {
 
   // Resolves all the intents of one of this group's commits, unless that is under way.
   void commit(const pb::CommitRecord& record);
+  // The record of this joint attempt is not complete until that is called, or else `forget`.
+  void await_members(uint64_t attempt) { incomplete_.insert(attempt); }
+  void forget(uint64_t attempt) { incomplete_.erase(attempt); }
+  // Asks the pin's attempt to give it up, and ends the pin if that has.
+  void ask_to_give_up(const pb::Pin& pin);
   // Tries once to end an intent that will never commit. `keys` are packed steps.
   void abort(uint64_t intent, std::string keys);
   Instant turn(Instant now);
@@ -61,13 +66,14 @@ class Resolver {
   void forget_resolved_commits();
   void resume_commits();
   void ask_about_old_intents();
-  void ask_about(const pb::Pin& pin, std::string keys);
+  void ask_about(const pb::Pin& pin, std::string keys, bool is_awaited = false);
 
   Leadership& leadership_;
   Requests& requests_;
 
   // By attempt: the commits that are being resolved, or have been and are yet to be forgotten.
   absl::flat_hash_map<uint64_t, Commit> commits_;
+  absl::flat_hash_set<uint64_t> incomplete_;
   std::vector<uint64_t> resolved_;
   // The intents of this turn's commits, by the group that they are thought to be in and by label.
   std::map<std::pair<GroupId, uint64_t>, std::vector<Remainder>> unsent_;
@@ -82,5 +88,8 @@ class Resolver {
   uint64_t swept_arrivals_ = 0;
   Instant next_sweep_ = kNever;
 };
+
+// How to end one of the intents of a commit.
+pb::Resolution resolution_of(const pb::CommitRecord& commit, const pb::CommitRecord::Intent& intent);
 
 }  // namespace roamtree::home

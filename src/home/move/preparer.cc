@@ -40,13 +40,16 @@ bool Preparer::prepare(const pb::Continuation& forecast, const group::OwnedBranc
   const auto piece = measure(forecast, owned.branch, rows_each - whole.rows_before() % rows_each);
   if (!piece) return false;
   const Offer& target = server_for(whole.rows_before() / rows_each, whole, planner_advice_);
-  if (hand_on(*piece, target, now)) return false;
+  const bool belongs_elsewhere =
+      piece->rows != 0 && PeerId{target.server()} != leadership_.replica().leader();
+  if (belongs_elsewhere && hand_on(*piece, target, now)) return false;
 
   if (expectations_.size() == kMostExpectations) expectations_.pop_front();
   expectations_.push_back({piece->range, now + 1ms * whole.for_ms()});
   pb::Reply& reply = responder_.answer(leadership_, forecast, owned);
   reply.set_value(piece->range.high);
   reply.set_counted(piece->rows);
+  reply.set_has_stayed(belongs_elsewhere);
   return true;
 }
 
@@ -58,6 +61,7 @@ std::optional<Preparer::Piece> Preparer::measure(const pb::Continuation& forecas
       tree::key_pages_away(nodes, branch, Position{forecast.key()}, settings_.slice_pages);
   if (!slice_end) return std::nullopt;
   const std::string_view bound = lower_high(*slice_end, forecast.forecast().bound());
+  if (forecast.forecast().rows_per_sample() != 0) return measure_samples(forecast, bound, most_rows);
   Piece piece{.range = {forecast.key(), forecast.key()}};
   do {
     const tree::Node* leaf = tree::descend(nodes, branch, Position{piece.range.high});
@@ -73,10 +77,35 @@ std::optional<Preparer::Piece> Preparer::measure(const pb::Continuation& forecas
   return piece;
 }
 
+Preparer::Piece Preparer::measure_samples(const pb::Continuation& forecast, std::string_view bound,
+                                          uint64_t most_rows) {
+  Piece piece{.range = {forecast.key(), std::string(bound)}};
+  for (const std::string& sample : forecast.forecast().samples()) {
+    if (!is_below(sample, bound)) break;
+    if (piece.rows >= most_rows && sample != piece.range.low) {
+      piece.range.high = sample;
+      break;
+    }
+    piece.rows += forecast.forecast().rows_per_sample();
+  }
+  return piece;
+}
+
+void Preparer::list_pieces(Instant now, pb::ServerStatus& status) const {
+  for (const Expectation& expectation : expectations_) {
+    const bool is_here =
+        leadership_.group().owned_branches().find(Position{expectation.range.low}) != nullptr;
+    if (now >= expectation.until || !is_here) continue;
+    pb::ServerStatus::Prepared& piece = *status.add_prepared();
+    piece.set_low(expectation.range.low);
+    piece.set_high(expectation.range.high);
+    piece.set_left_ms((expectation.until - now) / 1ms);
+  }
+}
+
 bool Preparer::hand_on(const Piece& piece, const Offer& target, Instant now) {
   const bool was_tried = piece.range.low == tried_ && now < tried_until_;
-  if (was_tried || piece.rows == 0 || PeerId{target.server()} == leadership_.replica().leader())
-    return false;
+  if (was_tried) return false;
   tried_ = piece.range.low;
   tried_until_ = now + kTryMemory;
   return std::ranges::any_of(target.groups(), [&](uint32_t group) {

@@ -6,6 +6,8 @@
 // that is another, it moves the piece. The forecast waits for the move and follows it, like any
 // operation, and the piece's new home answers it.
 //
+// For keys that do not exist yet, the caller counts nothing, and gives samples of them instead.
+//
 // That home then keeps the piece from being joined to its neighbours for the stated time. Nothing
 // of this is logged, so a new leader forgets it. The piece is then only spread when its traffic
 // comes.
@@ -32,6 +34,7 @@ class Preparer {
   // Returns false if the forecast must wait.
   bool prepare(const pb::Continuation& forecast, const group::OwnedBranch& owned, Instant now);
   bool expects_traffic_in(const KeyRange& range, Instant now) const;
+  void list_pieces(Instant now, pb::ServerStatus& status) const;
 
  private:
   struct Piece {
@@ -46,6 +49,8 @@ class Preparer {
   // Nothing if a leaf must be loaded first.
   std::optional<Piece> measure(const pb::Continuation& forecast, const tree::Branch& branch,
                                uint64_t most_rows) const;
+  static Piece measure_samples(const pb::Continuation& forecast, std::string_view bound,
+                               uint64_t most_rows);
   bool hand_on(const Piece& piece, const pb::PlannerAdvice::Offer& target, Instant now);
 
   const MoveSettings& settings_;

@@ -192,6 +192,11 @@ void advise(const Obstacle& obstacle, const replica::Replica& replica,
           "a write of several keys has pinned them, and waits for the group of its first key",
           "See that every group has a leader, and that {0} can reach them all; the write "
           "then ends by itself.");
+    case pb::Outage::CONTENDED:
+      return say("they wait for the key \"{1}\", which other writes keep pinned",
+                 "The group's leader is well. If every group has a leader, more writes want that "
+                 "key than it can serve: spread it over several keys, or write less.",
+                 escape(obstacle.contended_key));
     case pb::Outage::NO_OWNER:
       return say("their route leads to this group, which does not hold them",
                  "See that {0} can reach a leader of group 0, which keeps the routes. If it can, "

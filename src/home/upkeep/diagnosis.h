@@ -25,6 +25,8 @@ struct Obstacle {
   bool writes = true;
   // When it will end by itself, in Unix milliseconds; zero if that is not known.
   uint64_t end_ms = 0;
+  // For CONTENDED.
+  std::string contended_key{};
 };
 
 // The obstacles at this instant, most of which will be gone in a moment: at most one for the whole

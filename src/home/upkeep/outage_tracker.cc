@@ -103,6 +103,10 @@ void OutageTracker::note_timeout(const replica::Replica& led, const pb::Continua
                         successor_of(std::max(pin->key(), operation.key()))};
     return watch(led.group(), operation, stall.value_or(pb::Outage::PINNED), keys, now, waited);
   }
+  if (!operation.contended_key().empty()) {
+    const KeyRange key{operation.key(), successor_of(operation.key())};
+    return watch(led.group(), operation, stall.value_or(pb::Outage::CONTENDED), key, now, waited);
+  }
   const bool awaits_disk = led.nodes().loading_since() <= now - waited / 2;
   watch(led.group(), operation,
         awaits_disk ? pb::Outage::DISK_STALLED : stall.value_or(pb::Outage::UNEXPLAINED),
@@ -121,12 +125,13 @@ void OutageTracker::watch(GroupId group, const pb::Continuation& operation, pb::
   for (Watch& watch : watches) {
     if (!stops(watch.episode.obstacle, touch_of(operation))) continue;
     watch.episode.obstacle.cause = cause;
+    watch.episode.obstacle.contended_key = operation.contended_key();
     watch.episode.last_seen = now;
     return;
   }
   if (watches.size() >= settings_.max_watched_ranges) return;
-  const Obstacle obstacle{cause, range, !walk::changes_state(operation),
-                          walk::changes_state(operation)};
+  Obstacle obstacle{cause, range, !walk::changes_state(operation), walk::changes_state(operation)};
+  obstacle.contended_key = operation.contended_key();
   watches.push_back({{obstacle, now - waited, now}, operation.key(), operation.before()});
 }
 
