@@ -44,6 +44,17 @@ AtomicStep::Kind kind_of(const roamtree_step& step) {
   return static_cast<AtomicStep::Kind>(is_known ? step.kind - 1 : UINT8_MAX);
 }
 
+// With no bounds, its span is too long, which is bad input.
+AtomicStep insert_any_of(const roamtree_step& step) {
+  const roamtree_bounds bounds = step.bounds != nullptr ? *step.bounds : roamtree_bounds{0, -1};
+  Span span{copy_of(step.key), static_cast<uint64_t>(bounds.min), static_cast<uint64_t>(bounds.max),
+            /*width=*/1, step.kind == ROAMTREE_STEP_INSERT_ANY_BINARY};
+  const uint64_t base = span.big_endian ? 256 : 10;
+  for (uint64_t rest = span.last / base; rest != 0; rest /= base) span.width++;
+  const auto count = static_cast<uint32_t>(std::clamp<int64_t>(step.delta, 0, UINT32_MAX));
+  return AtomicStep::insert_any(std::move(span), count, copy_of(step.value), ttl_of(step.ttl_ms));
+}
+
 }  // namespace
 
 Converted<ClientOptions> convert(const roamtree_client_options* given) {
@@ -122,15 +133,16 @@ Converted<ClaimOptions> convert(const roamtree_claim_options* given) {
   if (const char* problem = read_struct(given, first_size, known)) return problem;
   const roamtree_write_options as_write{.size = sizeof as_write,
                                         .timeout_ms = known.timeout_ms,
-                                        .flags = known.flags & ~uint64_t{ROAMTREE_LEAVE_NO_SINGLE},
+                                        .flags = known.flags & ~uint64_t{ROAMTREE_LEAVE_NO_SINGLE | ROAMTREE_APART},
                                         .request_id = known.request_id};
   const Converted<WriteOptions> write = convert(&as_write, {});
   if (const auto* problem = std::get_if<const char*>(&write)) return *problem;
 
   auto options = common_part<ClaimOptions>(std::get<WriteOptions>(write));
   options.ttl = ttl_of(known.ttl_ms);
-  options.with = copy_of({known.with, known.with_count});
+  options.with = copy_of(std::span(known.with, known.with_count));
   options.leave_no_single = (known.flags & ROAMTREE_LEAVE_NO_SINGLE) != 0;
+  options.apart = (known.flags & ROAMTREE_APART) != 0;
   return options;
 }
 
@@ -159,8 +171,21 @@ std::vector<AtomicStep> copy_of(std::span<const roamtree_step> steps) {
   std::vector<AtomicStep> copies;
   copies.reserve(steps.size());
   for (const roamtree_step& step : steps) {
+    if (step.kind == ROAMTREE_STEP_INSERT_ANY || step.kind == ROAMTREE_STEP_INSERT_ANY_BINARY) {
+      copies.push_back(insert_any_of(step));
+      continue;
+    }
     copies.push_back({kind_of(step), copy_of(step.key), copy_of(step.value), ttl_of(step.ttl_ms),
                       step.delta, bounds_of(step.bounds)});
+  }
+  return copies;
+}
+
+std::vector<Span> copy_of(std::span<const roamtree_span> spans) {
+  std::vector<Span> copies;
+  copies.reserve(spans.size());
+  for (const roamtree_span& span : spans) {
+    copies.push_back({copy_of(span.prefix), span.first, span.last, span.width, span.big_endian != 0});
   }
   return copies;
 }

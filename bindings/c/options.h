@@ -47,6 +47,7 @@ Options common_part(const WriteOptions& write) {
 Ttl ttl_of(int64_t ttl_ms);
 Bounds bounds_of(const roamtree_bounds* given);
 std::vector<AtomicStep> copy_of(std::span<const roamtree_step> steps);
+std::vector<Span> copy_of(std::span<const roamtree_span> spans);
 inline std::string copy_of(roamtree_bytes bytes) { return {bytes.data, bytes.data + bytes.size}; }
 
 }  // namespace roamtree::c

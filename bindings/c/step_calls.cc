@@ -8,7 +8,7 @@ void roamtree_atomic_async(roamtree_client* client, const roamtree_step* steps, 
                            const roamtree_write_options* options, roamtree_queue* queue,
                            uint64_t tag) {
   start(convert(options, {}), queue, tag, [&](const WriteOptions& write, Completion done) {
-    client->atomic(copy_of({steps, step_count}), common_part<AtomicOptions>(write),
+    client->atomic(copy_of(std::span(steps, step_count)), common_part<AtomicOptions>(write),
                    std::move(done));
   });
 }

@@ -354,14 +354,41 @@ bool start_touch(const Call& call) {
   return true;
 }
 
+int to_spans(PyObject* tuple, std::vector<roamtree_span>* spans) {
+  const Py_ssize_t size = PyTuple_Size(tuple);
+  if (size < 0) return 0;
+  spans->resize(size);
+  for (Py_ssize_t index = 0; roamtree_span & span : *spans) {
+    if (!PyArg_ParseTuple(PyTuple_GetItem(tuple, index++), "O&KKII", to_bytes, &span.prefix,
+                          &span.first, &span.last, &span.width, &span.big_endian)) {
+      return 0;
+    }
+  }
+  return 1;
+}
+
+bool start_prepare_spans(const Call& call) {
+  std::vector<roamtree_span> spans;
+  int64_t for_ms = 0;
+  roamtree_write_options options{sizeof options};
+  if (!PyArg_ParseTuple(call.arguments, "O&LO&", to_spans, &spans, &for_ms, kToWriteOptions,
+                        &options)) {
+    return false;
+  }
+  const roamtree_call_options read{sizeof read, options.timeout_ms};
+  roamtree_prepare_spans_async(call.client, spans.data(), spans.size(), for_ms, &read, call.queue,
+                               call.tag);
+  return true;
+}
+
 bool start_claim(const Call& call) {
-  PyObject* given = nullptr;
+  std::vector<roamtree_span> spans;
   uint32_t count = 0;
   roamtree_bytes value{};
   Steps with;
   uint64_t flags = 0;
   roamtree_claim_options options{sizeof options};
-  if (!PyArg_ParseTuple(call.arguments, "O!IO&LO&KO&", &PyTuple_Type, &given, &count, to_bytes,
+  if (!PyArg_ParseTuple(call.arguments, "O&IO&LO&KO&", to_spans, &spans, &count, to_bytes,
                         &value, &options.ttl_ms, to_steps, &with, &flags,
                         to_identity<roamtree_claim_options>, &options)) {
     return false;
@@ -369,13 +396,6 @@ bool start_claim(const Call& call) {
   options.flags |= flags;
   options.with = with.steps.data();
   options.with_count = with.steps.size();
-  std::vector<roamtree_span> spans(PyTuple_Size(given));
-  for (Py_ssize_t index = 0; roamtree_span & span : spans) {
-    if (!PyArg_ParseTuple(PyTuple_GetItem(given, index++), "O&KKII", to_bytes, &span.prefix,
-                          &span.first, &span.last, &span.width, &span.big_endian)) {
-      return false;
-    }
-  }
   roamtree_claim_async(call.client, spans.data(), spans.size(), count, value, &options, call.queue,
                        call.tag);
   return true;
@@ -462,6 +482,7 @@ PyMethodDef functions[] = {
     {"take_rows", operation<start_take>, METH_VARARGS},
     {"count", operation<start_on_range<count_as_write>>, METH_VARARGS},
     {"prepare", operation<start_prepare>, METH_VARARGS},
+    {"prepare_spans", operation<start_prepare_spans>, METH_VARARGS},
     {"delete_range", operation<start_on_range<roamtree_delete_range_async>>, METH_VARARGS},
     {"watch", operation<start_watch>, METH_VARARGS},
     {}};

@@ -112,7 +112,8 @@ typedef struct roamtree_result {
   /* After UNKNOWN, the ID that ROAMTREE_MAKE_REQUEST_ID asked for. Otherwise it may be NULL. */
   const char* request_id;
   /* The rows that a scan found, that a take removed or that a claim inserted. If a scan failed, the
-   * rows found until then. Steps add a row for each add, and for each get that found its key. */
+   * rows found until then. Steps add a row for each add, for each get that found its key, and for
+   * each key that an insert-any inserted. */
   const roamtree_row* rows;
   size_t row_count;
   /* The path that roamtree_explain_get took. */
@@ -326,7 +327,13 @@ enum {
   ROAMTREE_STEP_EXPECT = 6,
   ROAMTREE_STEP_EXPECT_PRESENT = 7,
   ROAMTREE_STEP_EXPECT_ABSENT = 8,
-  ROAMTREE_STEP_GET = 9
+  ROAMTREE_STEP_GET = 9,
+  /* `delta`, `bounds`, `value`, `ttl_ms`. Inserts the first `delta` absent keys of a span of at most
+   * 256, and fails if fewer are absent. The span is `key` followed by each number from `bounds->min`
+   * to `bounds->max`, in as many digits as the last has. Any further zeros belong in `key`. */
+  ROAMTREE_STEP_INSERT_ANY = 12,
+  /* The same with unsigned binary numbers, most significant byte first. */
+  ROAMTREE_STEP_INSERT_ANY_BINARY = 13
 };
 
 typedef struct roamtree_step {
@@ -377,14 +384,14 @@ typedef struct roamtree_span {
   uint32_t big_endian;
 } roamtree_span;
 
-/* Off by default; see ClaimOptions::leave_no_single in client.h. */
-enum { ROAMTREE_LEAVE_NO_SINGLE = 8 };
+/* Off by default; see ClaimOptions in client.h. */
+enum { ROAMTREE_LEAVE_NO_SINGLE = 8, ROAMTREE_APART = 16 };
 
 /* Fields may be added. The first five are as in roamtree_write_options. */
 typedef struct roamtree_claim_options {
   size_t size;
   int64_t timeout_ms;
-  /* ROAMTREE_LEAVE_NO_SINGLE and ROAMTREE_MAKE_REQUEST_ID. */
+  /* ROAMTREE_LEAVE_NO_SINGLE, ROAMTREE_APART and ROAMTREE_MAKE_REQUEST_ID. */
   uint64_t flags;
   int64_t ttl_ms;
   const char* request_id;
@@ -434,12 +441,22 @@ void roamtree_count_async(roamtree_client* client, roamtree_bytes from, roamtree
                           const roamtree_call_options* options, roamtree_queue* queue,
                           uint64_t tag);
 
-/* Spreads a range that is about to be busy over the servers, and keeps it so for `for_ms`. */
+/* Spreads a range that is about to be busy over the servers, and keeps it so for `for_ms`. The
+ * outcome is NO if some of its keys could not be moved. */
 roamtree_result* roamtree_prepare(roamtree_client* client, roamtree_bytes from, roamtree_bytes to,
                                   int64_t for_ms, const roamtree_call_options* options);
 void roamtree_prepare_async(roamtree_client* client, roamtree_bytes from, roamtree_bytes to,
                             int64_t for_ms, const roamtree_call_options* options,
                             roamtree_queue* queue, uint64_t tag);
+
+/* The same for the keys of a claim's spans, though none exists yet. */
+roamtree_result* roamtree_prepare_spans(roamtree_client* client, const roamtree_span* spans,
+                                        size_t span_count, int64_t for_ms,
+                                        const roamtree_call_options* options);
+void roamtree_prepare_spans_async(roamtree_client* client, const roamtree_span* spans,
+                                  size_t span_count, int64_t for_ms,
+                                  const roamtree_call_options* options, roamtree_queue* queue,
+                                  uint64_t tag);
 
 /* Removes every key that is present throughout. Not atomic: after UNKNOWN, a part may be gone. */
 roamtree_result* roamtree_delete_range(roamtree_client* client, roamtree_bytes from,

@@ -202,8 +202,9 @@ struct ClaimOptions {
   std::optional<RequestId> request_id;
   Timeout timeout;
   bool make_request_id = false;
-  // Takes the first absent keys of the spans, whether or not they are neighbours, as for general
-  // admission. It cannot be combined with `leave_no_single`.
+  // Takes the first absent keys of the spans, whether or not they are neighbours. It is off because
+  // seats are wanted side by side. Turn it on for general admission, and leave `leave_no_single`
+  // off. There is no gain to measure (journal/absent-keys.md).
   bool apart = false;
 };
 
@@ -340,8 +341,8 @@ class Client {
   // each call's token to the next, which waits for changes.
   Watched watch(WatchOptions options);
   // Says that a range is about to be busy. Its rows are spread over the servers, and stay so for
-  // `length` even if no traffic comes. Sets `count` to their number. It is a definite no if the
-  // range has no rows, or if some could not be moved.
+  // `length` even if no traffic comes. Sets `count` to their number. It is a definite no if some
+  // could not be moved.
   Result prepare(std::string from, std::string to, std::chrono::milliseconds length,
                  ReadOptions options = {});
   // The same for the keys of a claim's spans, though none exists yet.

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/key_ranges.h"
 #include "base/clock.h"
 #include "base/era.h"
 #include "base/ids.h"

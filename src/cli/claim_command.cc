@@ -18,6 +18,7 @@ struct ClaimRequest {
   Ttl ttl;
   std::optional<std::string> steps_path;
   bool leave_no_single = false;
+  bool apart = false;
   bool print_steps = false;
   std::optional<std::string> request_id;
   bool escaped = false;
@@ -40,10 +41,17 @@ void require_one_standard_input(const ClaimRequest& request) {
   throw bad_input("Standard input cannot hold both the spans and the steps; put one in a file.");
 }
 
+std::string sold_out(const ClaimRequest& request) {
+  const char* plural = request.count == 1 ? "" : "s";
+  if (request.apart) return fmt::format("The spans do not have {} absent key{}.", request.count, plural);
+  return fmt::format("No span has a run of {} absent key{}{}.", request.count, plural,
+                     request.leave_no_single ? " that leaves none alone" : "");
+}
+
 void claim(Client& client, const ClaimRequest& request) {
   require_one_standard_input(request);
   auto options =
-      identified(ClaimOptions{.ttl = request.ttl, .leave_no_single = request.leave_no_single},
+      identified(ClaimOptions{.ttl = request.ttl, .leave_no_single = request.leave_no_single, .apart = request.apart},
                  request.request_id);
   const SpanFile spans(request.spans_path);
   std::optional<StepFile> steps;
@@ -57,13 +65,7 @@ void claim(Client& client, const ClaimRequest& request) {
   }
   if (steps) steps->report_failed_step(result);
   report_write(result, options.request_id, output_of(result, request.print_steps),
-               fmt::format("No span has a run of {} absent key{}{}.", request.count,
-                           request.count == 1 ? "" : "s",
-                           request.leave_no_single ? " that leaves none alone" : ""));
-}
-
-std::string key_of(const Span& span, uint64_t number) {
-  return fmt::format("{}{:0{}}", span.prefix, number, span.width);
+               sold_out(request));
 }
 
 void explain_claim(Client& client, const ClaimRequest& request) {
@@ -87,7 +89,7 @@ void declare_claim(CLI::App& command, ClaimRequest& request) {
              "Spans in order of preference, as PREFIX<tab>FIRST<tab>LAST; - is standard input")
       ->required();
   add_parsed(command, "COUNT", "", request.count, between<int>(1, kMaxClaimKeys),
-             "How many consecutive keys, up to 256")
+             "How many keys, up to 256")
       ->required();
   add_parsed(command, "VALUE", "", request.value, verbatim, "What each key is to hold")->required();
   add_parsed(command, "--ttl", "SECONDS", request.ttl, parse_ttl, "Erase the keys after so long");
@@ -102,6 +104,9 @@ void declare_claim(CLI::App& command, ClaimRequest& request) {
   // Off by default; see ClaimOptions::leave_no_single.
   command.add_flag("--leave-no-single", request.leave_no_single,
                    "Pass over a run that would leave one absent key alone beside it");
+  // Off by default; see ClaimOptions::apart.
+  command.add_flag("--apart", request.apart, "Take the first absent keys, neighbours or not")
+      ->excludes("--leave-no-single");
   add_request_id_flag(command, request.request_id);
   // Off by default, for the same reason as in add_key_operand.
   command.add_flag("--escaped", request.escaped, "VALUE uses \\xNN, as the files always do");

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "cli/failure.h"
+#include "cli/span_file.h"
 #include "cli/terminal.h"
 
 namespace roamtree::cli {
@@ -52,7 +53,9 @@ void Itinerary::add_steps(std::span<const AtomicStep> steps,
   };
   std::vector<Share> shares;
   for (size_t index = 0; index < steps.size(); index++) {
-    const Branch& branch = branch_of(steps[index].key);
+    const AtomicStep& step = steps[index];
+    const bool has_span = step.kind == AtomicStep::Kind::kInsertAny;
+    const Branch& branch = branch_of(has_span ? key_of(step.span, step.span.first) : step.key);
     const auto share = std::ranges::find(shares, branch.group,
                                          [](const Share& each) { return each.branch.group; });
     if (share == shares.end()) {

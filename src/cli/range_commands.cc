@@ -5,7 +5,7 @@
 #include "cli/itinerary.h"
 #include "cli/records.h"
 #include "cli/row_text.h"
-#include "cli/terminal.h"
+#include "cli/span_file.h"
 #include "cli/write_outcome.h"
 
 namespace roamtree::cli {
@@ -16,6 +16,7 @@ struct RangeRequest {
   std::string to;
   uint32_t limit = 1;
   std::chrono::milliseconds length{};
+  std::optional<std::string> spans_path;
   std::optional<std::string> request_id;
   bool escaped = false;
 
@@ -51,10 +52,13 @@ void delete_range(Client& client, const RangeRequest& request) {
 }
 
 void prepare(Client& client, const RangeRequest& request) {
-  const Result result = client.prepare(request.lower(), request.upper(), request.length);
+  const Result result =
+      request.spans_path ? client.prepare_spans(SpanFile(*request.spans_path).spans(), request.length)
+                         : client.prepare(request.lower(), request.upper(), request.length);
   if (!result.ok()) throw Failure(result.outcome, result.message);
-  if (result.count == 0)
-    print_aside("The range holds no key, so it will be spread only when its traffic comes.\n");
+  if (result.count == 0) {
+    throw Failure(Outcome::kNo, "The range holds no key, so nothing was spread; give --spans instead.");
+  }
 }
 
 void explain(Client& client, const RangeRequest& request, std::string_view work) {
@@ -85,7 +89,16 @@ void declare_bounds(CLI::App& command, RangeRequest& request) {
 }
 
 void declare_prepare(CLI::App& command, RangeRequest& request) {
-  declare_bounds(command, request);
+  add_range_flags(command, request);
+  CLI::Option* spans = add_parsed(command, "--spans", "FILE", request.spans_path, parse_path,
+                                  "In place of a range: a claim's spans, whose keys need not exist");
+  command.get_option("--from")->needs("--to")->excludes(spans);
+  command.get_option("--to")->needs("--from")->excludes(spans);
+  command.parse_complete_callback([&command, spans] {
+    if (spans->empty() && command.get_option("--from")->empty()) {
+      throw CLI::RequiredError("--from or --spans");
+    }
+  });
   add_parsed(command, "--for", "SECONDS", request.length, parse_ttl,
              "Keep it spread for so long, up to a day, even if no traffic comes")
       ->required();

@@ -25,21 +25,18 @@ uint64_t read_number(const WordReader& line, std::string_view digits) {
   line.refuse("has numbers that differ before their last 19 digits; write it as shorter spans");
 }
 
-Span read_span(WordReader& line) {
-  if (line.word_count() == 1) line.refuse_separator("PREFIX FIRST LAST");
-  if (line.word_count() != 3) {
-    line.refuse(
-        fmt::format("has {} words; write it as PREFIX<tab>FIRST<tab>LAST", line.word_count()));
-  }
-  std::string_view first = read_digits(line, 1, "FIRST");
-  std::string_view last = read_digits(line, 2, "LAST");
+}  // namespace
+
+Span read_span(WordReader& line, size_t index) {
+  std::string_view first = read_digits(line, index + 1, "FIRST");
+  std::string_view last = read_digits(line, index + 2, "LAST");
   if (first.size() != last.size()) {
     line.refuse(
         "has a FIRST and a LAST of different widths; write them as in the keys, with the zeros "
         "before them that a spreadsheet drops, such as 01 and 20");
   }
   if (first > last) line.refuse("ends before it begins; put the lower number first");
-  Span span{.prefix = line.bytes(0)};
+  Span span{.prefix = line.bytes(index)};
   while (first.size() > kMostDigits && first.front() == last.front()) {
     span.prefix += first.front();
     first.remove_prefix(1);
@@ -54,14 +51,17 @@ Span read_span(WordReader& line) {
   return span;
 }
 
-}  // namespace
-
 SpanFile::SpanFile(const std::string& path) : source_(path) {
   for (uint64_t keys_left = kMaxSpanKeys; source_.next();) {
     if (spans_.size() == kMaxSpans) {
       source_.refuse(fmt::format("is one span too many; use at most {}", kMaxSpans));
     }
-    const Span& span = spans_.emplace_back(read_span(source_));
+    if (source_.word_count() == 1) source_.refuse_separator("PREFIX FIRST LAST");
+    if (source_.word_count() != 3) {
+      source_.refuse(
+          fmt::format("has {} words; write it as PREFIX<tab>FIRST<tab>LAST", source_.word_count()));
+    }
+    const Span& span = spans_.emplace_back(read_span(source_, 0));
     if (span.last - span.first >= keys_left) {
       source_.refuse(fmt::format("takes the spans past {} keys; use fewer", kMaxSpanKeys));
     }

@@ -1,6 +1,8 @@
 // A file of spans, as `claim` reads it: PREFIX<tab>FIRST<tab>LAST on each line.
 #pragma once
 
+#include <fmt/format.h>
+
 #include <string>
 #include <vector>
 
@@ -8,6 +10,12 @@
 #include "roamtree/client.h"
 
 namespace roamtree::cli {
+
+// Reads PREFIX, FIRST and LAST, from this word of the line on.
+Span read_span(WordReader& line, size_t index);
+inline std::string key_of(const Span& span, uint64_t number) {
+  return fmt::format("{}{:0{}}", span.prefix, number, span.width);
+}
 
 class SpanFile {
  public:

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "cli/flag_values.h"
+#include "cli/span_file.h"
 #include "cli/write_outcome.h"
 #include "client/atomic_call.h"
 
@@ -23,6 +24,7 @@ struct Form {
 
 constexpr std::array kForms{
     Form{Kind::kInsert, "insert", "KEY VALUE [TTL]", 3, 4},
+    Form{Kind::kInsertAny, "insert-any", "PREFIX FIRST LAST COUNT VALUE [TTL]", 6, 7},
     Form{Kind::kPut, "put", "KEY VALUE [TTL]", 3, 4},
     Form{Kind::kErase, "delete", "KEY", 2, 2},
     Form{Kind::kAdd, "add", "KEY DELTA [MIN MAX [TTL]]", 3, 6},
@@ -38,8 +40,8 @@ const Form& form_of(const WordReader& line) {
   if (form == kForms.end() && line.word_count() == 1) line.refuse_separator("STEP KEY...");
   if (form == kForms.end()) {
     line.refuse(fmt::format(
-        "begins with '{}', which is no step; use insert, put, delete, add, touch, expect, "
-        "expect-present, expect-absent or get, in lower case and with no quotes",
+        "begins with '{}', which is no step; use insert, insert-any, put, delete, add, touch, "
+        "expect, expect-present, expect-absent or get, in lower case and with no quotes",
         line.shown(0)));
   }
   const bool lacks_max =
@@ -56,6 +58,13 @@ int64_t read_integer(const WordReader& line, size_t index, std::string_view name
   if (const std::optional<int64_t> number = to_integer(line.trimmed(index))) return *number;
   line.refuse(fmt::format("has '{}' for its {}; give a whole number from {} to {}",
                           line.shown(index), name, INT64_MIN, INT64_MAX));
+}
+
+uint32_t read_count(const WordReader& line, size_t index) {
+  const int64_t count = to_integer(line.trimmed(index)).value_or(0);
+  if (count >= 1 && count <= kMaxAnyKeys) return count;
+  line.refuse(fmt::format("has '{}' for its COUNT; give a whole number from 1 to {}",
+                          line.shown(index), kMaxAnyKeys));
 }
 
 Bounds read_bounds(const WordReader& line, size_t index) {
@@ -75,8 +84,15 @@ Ttl read_ttl(const WordReader& line, size_t index, bool is_optional) {
 }
 
 AtomicStep read_step(WordReader& line) {
-  AtomicStep step{.kind = form_of(line).kind, .key = line.bytes(1)};
+  AtomicStep step{.kind = form_of(line).kind};
+  if (step.kind != Kind::kInsertAny) step.key = line.bytes(1);
   switch (step.kind) {
+    case Kind::kInsertAny:
+      step.span = read_span(line, 1);
+      step.count = read_count(line, 4);
+      step.value = line.bytes(5);
+      step.ttl = read_ttl(line, 6, /*is_optional=*/true);
+      break;
     case Kind::kInsert:
     case Kind::kPut:
       step.value = line.bytes(2);
@@ -105,6 +121,7 @@ AtomicStep read_step(WordReader& line) {
 // The rest of a sentence on why a step was a definite no.
 std::string_view cause_of_no(const AtomicStep& step, const Result& result) {
   if (step.kind == Kind::kAdd) return "would take its sum past a bound";
+  if (step.kind == Kind::kInsertAny) return "found too few of its keys absent";
   if (!result.value) return "found its key absent";
   return step.kind == Kind::kExpect ? "found another value" : "found its key present";
 }

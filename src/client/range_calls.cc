@@ -156,9 +156,6 @@ class PrepareCall : public CountCall {
     if (result_.count > kMaxPreparedRows) {
       outcome = Outcome::kBadInput;
       message = fmt::format("The range holds over {} keys; prepare a narrower one.", kMaxPreparedRows);
-    } else if (outcome == Outcome::kDone && result_.count == 0) {
-      outcome = Outcome::kNo;
-      message = "The range holds no keys, so nothing was spread; prepare its spans instead.";
     } else if (outcome == Outcome::kDone && has_stayed_) {
       outcome = Outcome::kNo;
       message = "Some of the keys could not be moved; see `roamtree status`, and try again.";

@@ -90,9 +90,9 @@ void Intake::admit(const Source& source, pb::Continuation& continuation) {
   // Admission comes first, because even to check a load takes long.
   const bool is_costly = walk::is_load(continuation);
   // It ends work that has been admitted already, and that others may be waiting for.
-  const bool is_resolution = continuation.write().kind() == pb::Write::RESOLVE;
+  const bool ends_work = continuation.write().kind() == pb::Write::RESOLVE || continuation.is_urgent();
   if (!source.is_backlogged &&
-      (is_resolution || admission_.try_admit(continuation.priority(), is_costly))) {
+      (ends_work || admission_.try_admit(continuation.priority(), is_costly))) {
     return check_and_run(source, continuation);
   }
   homes_.load_meter().note_refusal(continuation);

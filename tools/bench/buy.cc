@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <random>
 
@@ -16,6 +18,9 @@ constexpr uint32_t kSeatDigits = 9;
 constexpr uint64_t kSeatsInClaim = 200'000;
 // So many that two buyers seldom choose the same seats. scripts/postgresql.sql has the same.
 constexpr uint64_t kChoicesInEvent = 100'000'000;
+// These lie before and after all the seats.
+constexpr const char* kCounter = "sold";
+constexpr std::array kAccounts = {"account/a", "wallet/b"};
 
 std::string prefix_of(uint64_t event) { return fmt::format("seat/{:06}/", event); }
 
@@ -27,7 +32,7 @@ class Buyers {
       const Result last = client_.scan(
           {.from = prefix_of(event), .to = prefix_of(event + 1), .limit = 1, .reverse = true});
       if (!last.ok()) throw Failure(last.outcome, last.message);
-      note_sold(event, last.rows);
+      if (!last.rows.empty()) note_sold(event, last.rows[0]);
     }
   }
 
@@ -41,20 +46,43 @@ class Buyers {
     return std::move(times_ms_);
   }
   uint64_t sold() const { return sold_; }
+  // How much the purchases have added to each of the shared keys.
+  const std::map<std::string, int64_t>& added() const { return added_; }
+  int64_t number_in(const std::string& key) {
+    const Result found = client_.get(key);
+    if (found.outcome > Outcome::kNo) throw Failure(found.outcome, found.message);
+    return std::stoll(found.value.value_or("0"));
+  }
 
  private:
+  void transfer() {
+    const size_t payer = random_.below(kAccounts.size());
+    const std::string from = kAccounts.at(payer);
+    const std::string to = kAccounts.at(1 - payer);
+    auto done = [this, from, to, began = now()](Result result) {
+      added_[from] -= result.ok() ? 1 : 0;
+      added_[to] += result.ok() ? 1 : 0;
+      result.rows = {};
+      note(0, began, std::move(result));
+    };
+    client_.atomic({AtomicStep::add(from, -1), AtomicStep::add(to, 1)}, {}, done);
+  }
+
   void buy() {
+    if (buying_.transfers) return transfer();
     const uint64_t event = random_.below(buying_.events);
     const std::string prefix = prefix_of(event);
     const std::string order = fmt::format("{:016x}", random_.next());
-    const AtomicStep record_order = AtomicStep::insert("order/" + order, prefix);
+    std::vector<AtomicStep> records{AtomicStep::insert("order/" + order, prefix)};
+    if (buying_.counter) records.push_back(AtomicStep::add(kCounter, 1));
     auto done = [this, event, began = now()](Result result) {
+      if (buying_.counter && result.ok()) added_[kCounter]++;
       note(event, began, std::move(result));
     };
     if (buying_.seats == "best") {
       const uint64_t first = first_free_[event];
       return client_.claim({{prefix, first, first + kSeatsInClaim, kSeatDigits}}, kSeatsInPurchase,
-                           order, {.with = {record_order}}, done);
+                           order, {.with = std::move(records)}, done);
     }
     std::vector<AtomicStep> steps;
     const uint64_t first = random_.below(kChoicesInEvent) * kSeatsInPurchase;
@@ -62,7 +90,7 @@ class Buyers {
       steps.push_back(
           AtomicStep::insert(fmt::format("{}{:0{}}", prefix, seat, kSeatDigits), order));
     }
-    steps.push_back(record_order);
+    std::ranges::move(records, std::back_inserter(steps));
     client_.atomic(std::move(steps), {}, done);
   }
 
@@ -71,7 +99,7 @@ class Buyers {
     if (result.ok()) {
       sold_++;
       if (ended >= from_ && ended < until_) times_ms_.push_back((ended - began) / 1.0ms);
-      note_sold(event, result.rows);
+      if (buying_.seats == "best" && !result.rows.empty()) note_sold(event, result.rows[kSeatsInPurchase - 1]);
     } else if (result.outcome != Outcome::kNo) {
       failure_ = std::move(result);
     }
@@ -79,9 +107,8 @@ class Buyers {
     open_--;
   }
 
-  void note_sold(uint64_t event, const Rows& seats) {
-    if (seats.empty()) return;
-    const std::string_view key = seats[seats.size() - 1].key;
+  void note_sold(uint64_t event, const RowView& last_seat) {
+    const std::string_view key = last_seat.key;
     const uint64_t last = std::stoull(std::string(key.substr(key.size() - kSeatDigits)));
     first_free_[event] = std::max(first_free_[event], last + 1);
   }
@@ -93,6 +120,7 @@ class Buyers {
   Instant until_;
   uint32_t open_ = 0;
   uint64_t sold_ = 0;
+  std::map<std::string, int64_t> added_;
   std::vector<double> times_ms_;
   std::optional<Result> failure_;
   Client client_;
@@ -102,8 +130,16 @@ class Buyers {
 
 int buy(const Settings& settings, const Buying& buying) {
   Buyers buyers(settings, buying);
+  std::map<std::string, int64_t> before;
+  for (const char* key : {kCounter, kAccounts[0], kAccounts[1]}) before[key] = buyers.number_in(key);
   const Instant from = now() + from_seconds(settings.warmup_seconds);
   std::vector<double> times_ms = buyers.run(from, from + std::chrono::seconds(settings.seconds));
+  for (const auto& [key, added] : buyers.added()) {
+    if (const int64_t found = buyers.number_in(key) - before[key]; found != added) {
+      fmt::print(stderr, "{} has changed by {}, and not by {}.\n", key, found, added);
+      return kExitWrongAnswer;
+    }
+  }
   std::ranges::sort(times_ms);
   const double per_s = static_cast<double>(times_ms.size()) / settings.seconds;
   const double p99_ms = times_ms.empty() ? 0 : times_ms[times_ms.size() * 99 / 100];

@@ -21,6 +21,8 @@ struct Buying {
   std::string seats = "best";
   uint32_t events = 1;
   uint32_t buyers = 100;
+  bool counter = false;
+  bool transfers = false;
 };
 
 int buy(const Settings& settings, const Buying& buying);

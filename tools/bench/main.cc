@@ -103,6 +103,8 @@ void add_run_options(CLI::App& app, Settings& settings) {
   app.add_flag("--request-ids", settings.workload.request_ids, "Each write has a request ID");
   // Off because it makes one key the limit. Turn it on to measure just that.
   app.add_flag("--counter", settings.workload.counter, "Each of `payments` first adds to one key");
+  app.add_flag("--counter-last", settings.workload.counter_is_last, "That add is its last step")
+      ->needs("--counter");
   app.add_option("--p99-ms", settings.p99_limit_ms, "The limit")->check(CLI::Range(0.01, 1e6));
   app.add_option("--step-seconds", settings.step_seconds,
                  "For each step of a search; 0 only confirms")
@@ -157,6 +159,11 @@ void add_buy_options(CLI::App& app, Settings& settings, Buying& buying) {
   app.add_option("--seats", buying.seats, "The first four that are free, or four at random")
       ->check(CLI::IsMember({"best", "chosen"}));
   app.add_option("--events", buying.events, "How many are on sale")->check(CLI::Range(1, 100'000));
+  // These two are off because they make one or two keys the limit. Turn them on to measure just that
+  // (journal/contended-purchases.md).
+  app.add_flag("--counter", buying.counter, "Each purchase also adds to one counter");
+  app.add_flag("--transfers", buying.transfers, "Only move money between two accounts, both ways")
+      ->excludes("--counter");
   app.add_option("--buyers", buying.buyers)->check(CLI::Range(1, 100'000));
   app.add_option("--seconds", settings.seconds)->check(CLI::Range(1, 3600));
   app.add_option("--warmup", settings.warmup_seconds)->check(CLI::Range(0.0, 60.0));

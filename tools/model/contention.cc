@@ -26,6 +26,10 @@ using Visit = absl::FunctionRef<void(const Step&, const State&)>;
 constexpr uint8_t only(int member) { return static_cast<uint8_t>(1U << unsigned(member)); }
 constexpr bool has(unsigned set, int member) { return (set & only(member)) != 0; }
 
+bool is_tried(const Need& need) {
+  return need.status == Need::kFetched && need.intent.kind == Ask::kTry;
+}
+
 void enqueue(Key& key, const Ask& ask) {
   auto* const place = std::ranges::find(key.queue, Ask{});
   RT_CHECK(place != key.queue.end());
@@ -56,6 +60,7 @@ class Steps {
   void serve_queue(int key) const;
   void take_answer(int number, int key) const;
   void wait_for_next_key(int number) const;
+  void revoke(int key) const;
   void run_member(State& next, Attempt& attempt, int member) const;
   void decide(int number) const;
   void resolve(int key) const;
@@ -138,10 +143,9 @@ void Steps::begin(uint8_t members) const {
     if (!has(keys, key)) continue;
     Need& need = attempt->needs.at(key);
     if (next.keys.at(key).owner == attempt->group) {
-      const bool is_free = admits(key, Ask::kHold) && !next.keys.at(key).queue[0];
-      need.status = is_free ? Need::kHeld : Need::kLacking;
+      need.status = Need::kLacking;
     } else {
-      need = {Need::kAwaited, 1, {number, 1, flaw_ == Flaw::kTriesWait ? Ask::kWait : Ask::kTry}};
+      need = {Need::kAwaited, 1, {number, 1, Ask::kTry}};
     }
   }
   next.unattempted &= ~members;
@@ -202,7 +206,8 @@ void Steps::wait_for_next_key(int number) const {
   const auto key = static_cast<int>(lacking - attempt.needs.begin());
   for (int later = key + 1; later < kKeys && flaw_ != Flaw::kKeepLaterKeys; later++) {
     Need& need = attempt.needs.at(later);
-    if (need.status != Need::kUnneeded) need = {Need::kLacking, need.asks, need.on_its_way};
+    if (need.status == Need::kUnneeded || is_tried(need)) continue;
+    need = {Need::kLacking, need.asks, need.on_its_way};
   }
   lacking->status = Need::kAwaited;
   Ask ask{static_cast<uint8_t>(number), ++lacking->asks, Ask::kWait};
@@ -213,6 +218,24 @@ void Steps::wait_for_next_key(int number) const {
     lacking->on_its_way = ask;
   }
   visit_({"attempt {} waits for key {}", number, key}, next);
+}
+
+void Steps::revoke(int key) const {
+  const Ask& pin = state_.keys.at(key).pin;
+  if (!pin || !state_.keys.at(key).queue[0] || flaw_ == Flaw::kTriedPinsAreNeverGivenUp) return;
+  State next = state_;
+  Attempt& attempt = next.attempts.at(pin.attempt);
+  const auto is_waiting = [](const Need& need) { return need.status == Need::kAwaited && !need.is_answered; };
+  if (attempt.phase != Attempt::kOpen || !is_tried(attempt.needs.at(key)) ||
+      std::ranges::none_of(attempt.needs, is_waiting)) {
+    return;
+  }
+  for (int each = 0; each < kKeys; each++) {
+    Need& need = attempt.needs.at(each);
+    if (need.status != Need::kUnneeded) need = {Need::kLacking, need.asks};
+    leave_queue(next.keys.at(each), [&](const Ask& ask) { return ask.attempt == pin.attempt; });
+  }
+  visit_({"attempt {} gives up its keys for a rival at key {}", pin.attempt, key}, next);
 }
 
 void Steps::run_member(State& next, Attempt& attempt, int member) const {
@@ -338,6 +361,7 @@ void Steps::visit_all() const {
   for (int key = 0; key < kKeys; key++) {
     arrive(key, state_.keys.at(key).duplicate_on_its_way);
     serve_queue(key);
+    revoke(key);
     resolve(key);
     move(key);
   }
@@ -362,7 +386,7 @@ std::string find_violation(const State& state, const Scope& scope, Flaw flaw) {
     }
     is_left_over |= static_cast<bool>(here.pin);
     for (const Attempt& attempt : state.attempts) {
-      if (attempt.needs.at(key).asks > 2 + scope.budget.moves - state.budget.moves) {
+      if (attempt.needs.at(key).asks > 3 + scope.budget.moves - state.budget.moves) {
         return fmt::format("An attempt has asked for key {} too often.", key);
       }
     }

@@ -1,14 +1,15 @@
-// A model of how writes across groups can share hot keys: they wait in order and never start again,
-// and one attempt decides many. The servers do not do this yet; see journal/contended-purchases.md.
-// batches.h models what it keeps from their protocol: commit records, logs, seals and rescues.
+// A model of how writes across groups share hot keys (home/atomic/joint_attempts.h), and of why
+// they wait in no cycle (home/atomic/pin_gate.h). batches.h has the rest of their protocol: commit
+// records, logs, seals and rescues. Here a joint attempt and its members' own are one attempt.
 //
 //  1. An attempt has several *members*, which are requests whose deciding keys its home serves. It
 //     needs all their keys. The first member's deciding key is its *anchor*.
 //  2. It *fetches* a key of another group: that group pins it, and tells its value. It *holds* a
 //     key of its own group in memory. That keeps out pins, and not other attempts of that home.
-//  3. At first it tries all its keys at once, and a try never waits. If some were busy, it takes
-//     them in the order of the keys, waiting in each one's queue. Before it waits for a key, it
-//     lets go of all later ones. So no attempts wait in a cycle, wherever their keys move.
+//  3. At first it tries all its far keys at once, and a try never waits. It takes the rest in the
+//     order of the keys, waiting in each one's queue. Before it waits for a key, it lets go of the
+//     later ones that it has waited for. It keeps those that it has tried, but while it waits, a
+//     rival that waits for one of those can have it let go of everything.
 //  4. One entry runs the members in turn, each with its own retry record and outcome. The commit
 //     record has the last value of each fetched key, and a resolution carries that back.
 //  5. An intent is open only while its attempt lists it, or awaits the answer that would name it.
@@ -20,7 +21,7 @@
 //  - Each key that is not pinned holds what the requests so far, in the order of their decisions,
 //    make it, and each request finds just that.
 //  - A request is decided at most once.
-//  - An attempt asks for a key at most twice, and once more for each move.
+//  - An attempt asks for a key at most three times, and once more for each move.
 //  - If nothing can happen but a fault or a new call, no attempt is open and no key is pinned.
 #pragma once
 
@@ -64,7 +65,7 @@ struct Scope {
 enum class Flaw {
   kNone,
   kKeepLaterKeys,
-  kTriesWait,
+  kTriedPinsAreNeverGivenUp,
   kHoldsAdmitPins,
   kOpenAttemptsKeepEveryIntent,
   kAbortUnansweredIntents,

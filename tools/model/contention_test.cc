@@ -20,7 +20,7 @@ constexpr Scope kRing{.requests = {{{0, 0b011}, {1, 0b110}, {2, 0b101}}}, .budge
 constexpr Scope kCounter{.owners = {0, 0, 1},
                          .groups = 2,
                          .requests = {{{0, 0b101, 2, 1}, {1, 0b110, 2, 1}}},
-                         .budget = {.moves = 1, .failovers = 1, .repeats = 1}};
+                         .budget = {.moves = 1, .repeats = 1}};
 // The same with no limit, while the counter's own group writes all three keys.
 constexpr Scope kCounterAndRival{.owners = {0, 0, 1},
                                  .groups = 2,
@@ -58,8 +58,8 @@ TEST_P(ContentionRule, IsNeeded) {
 
 INSTANTIATE_TEST_SUITE_P(
     Rules, ContentionRule,
-    testing::Values(Rule{Flaw::kKeepLaterKeys, kTransfers, "for ever"},
-                    Rule{Flaw::kTriesWait, kRing, "for ever"},
+    testing::Values(Rule{Flaw::kKeepLaterKeys, transfers({.moves = 2, .failovers = 1}), "for ever"},
+                    Rule{Flaw::kTriedPinsAreNeverGivenUp, kTransfers, "for ever"},
                     Rule{Flaw::kHoldsAdmitPins, kTransfers, "for ever"},
                     Rule{Flaw::kOpenAttemptsKeepEveryIntent, kCounterAndRival, "for ever"},
                     Rule{Flaw::kAbortUnansweredIntents, kTransfers, "stale"},

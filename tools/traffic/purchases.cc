@@ -39,6 +39,7 @@ std::string hold_of(const Ticket& ticket) {
 Purchases::Purchases(const WorkloadSettings& settings, uint64_t first_nonce)
     : is_checkout_(settings.name == "checkout"),
       has_counter_(settings.counter),
+      counter_is_last_(settings.counter_is_last),
       row_count_(settings.keys / kAislesPerRow),
       rows_(workload_for_rows(settings)),
       next_nonce_(first_nonce) {}
@@ -133,7 +134,7 @@ void Purchases::describe(const Operation& operation, Request& request) const {
   }
 }
 
-std::vector<AtomicStep> Purchases::steps_of(const Deal& deal) {
+std::vector<AtomicStep> Purchases::steps_of(const Deal& deal) const {
   const Ticket& ticket = deal.sale.ticket;
   const std::string sold = ticket.encode();
   std::vector<AtomicStep> steps;
@@ -155,6 +156,7 @@ std::vector<AtomicStep> Purchases::steps_of(const Deal& deal) {
     change(seat_key(seat), deal.kind == Kind::kPayment);
   }
   change(order_key(ticket.order), false);
+  if (counter_is_last_) std::ranges::rotate(steps, steps.begin() + 1);
   return steps;
 }
 
@@ -244,7 +246,7 @@ Fault Purchases::check_direct_payment(const Deal& deal, const Result& result) {
     return check_sum(deal, result.rows.size() == 1 ? result.rows[0].value : "");
   }
   const Ticket& own = deal.sale.ticket;
-  const uint64_t seat = own.first_seat + result.failed_step - 1 - (has_counter_ ? 1 : 0);
+  const uint64_t seat = own.first_seat + result.failed_step - 1 - (has_counter_ && !counter_is_last_ ? 1 : 0);
   const std::optional<Ticket> holder = Ticket::decode(result.value.value_or(""));
   if (!own.covers(seat) || !holder) return "a payment failed, but not for a seat that is taken";
   if (holder->order == own.order) return "a payment lost to itself";

@@ -59,7 +59,7 @@ class Purchases final : public Workload {
   Kind draw_kind(Instant now, Random& random);
   Deal draw_deal(Moment moment, Random& random);
   uint64_t draw_row(Moment moment, Random& random);
-  static std::vector<AtomicStep> steps_of(const Deal& deal);
+  std::vector<AtomicStep> steps_of(const Deal& deal) const;
   Fault check_scan(uint64_t row, const Result& result, Instant sent) const;
   Fault check_claim(const Deal& deal, const Result& result, Instant sent);
   Fault check_direct_payment(const Deal& deal, const Result& result);
@@ -67,6 +67,7 @@ class Purchases final : public Workload {
 
   const bool is_checkout_;
   const bool has_counter_;
+  const bool counter_is_last_;
   const uint64_t row_count_;
   // `onsale` or `uniform`, of whose operations only the rows are used.
   const std::unique_ptr<Workload> rows_;

@@ -66,6 +66,8 @@ struct WorkloadSettings {
   bool request_ids = false;
   // For `payments`: whether each first adds to one counter.
   bool counter = false;
+  // That add is the last step instead.
+  bool counter_is_last = false;
 
   bool is_of_purchases() const { return name == "checkout" || name == "payments"; }
 };

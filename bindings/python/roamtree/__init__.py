@@ -14,10 +14,11 @@ from . import _native, steps
 from ._asyncio import AsyncClient
 from ._blocking import Client
 from ._calls import new_request_id
-from ._claim_call import Claim, SoldOut, Span
+from ._claim_call import Claim, SoldOut
 from ._range_calls import END_OF_KEYS, FIRST_KEY
 from ._results import (AlreadyExists, BadInput, ConditionNotMet, Counters, EndedRowsWarning, Entry,
                        Error, Explanation, No, NotFound, Refused, Row, Step, Unknown)
+from ._spans import Span
 from ._step_calls import OutOfBounds, StepFailed
 from ._watch_call import Change, FellBehind, Watched
 

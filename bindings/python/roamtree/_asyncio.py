@@ -13,11 +13,13 @@ from . import _native
 from ._arguments import Data, milliseconds
 from ._calls import (Answer, Arguments, BaseClient, Call, Identity, Operation, RequestId,
                      Rows, Write, finish_load, load_arguments)
-from ._claim_call import Claim, Span, claim_call
-from ._range_calls import NOT_GIVEN, count_call, delete_range_call, prepare_call, take_call
+from ._claim_call import Claim, claim_call
+from ._range_calls import (NOT_GIVEN, count_call, delete_range_call, prepare_call, prepare_spans_call,
+                           take_call)
 from ._results import Entry, Explanation, Refused, Result, Row, entry_of, explanation_of, value_of
 from ._scan_call import first_page
 from ._series import AsyncSeries
+from ._spans import Span
 from ._step_calls import StepResults, add_call, atomic_call, touch_call
 from ._watch_beginning import AsyncWatchCalls
 from ._watch_call import Watched, first_watch
@@ -187,13 +189,17 @@ class AsyncClient(BaseClient):
 
     async def claim(
         self, spans: Iterable[Span], count: int, value: Data, *, ttl: float | None = None,
-        steps: Iterable[AtomicStep] = (), leave_no_single: bool = False,
+        steps: Iterable[AtomicStep] = (), leave_no_single: bool = False, apart: bool = False,
         request_id: RequestId | None = None, make_request_id: bool = False,
         timeout: float | None = None,
     ) -> Claim:
-        """Inserts the first `count` consecutive absent keys, or raises SoldOut or StepFailed."""
+        """Inserts the first `count` consecutive absent keys, or raises SoldOut or StepFailed.
+
+        With `apart` the keys need not be neighbours.
+        """
         identity = Identity(request_id, make_request_id, timeout)
-        return await self._run(claim_call(spans, count, value, ttl, steps, leave_no_single, identity))
+        call = claim_call(spans, count, value, ttl, steps, leave_no_single, apart, identity)
+        return await self._run(call)
 
     async def take(
         self, start: Data = NOT_GIVEN, end: Data = NOT_GIVEN, *, prefix: Data = NOT_GIVEN,
@@ -217,6 +223,12 @@ class AsyncClient(BaseClient):
     ) -> int:
         """Spreads a range that is about to be busy over the servers. Returns how many rows it has."""
         return await self._run(prepare_call(start, end, prefix, seconds, timeout))
+
+    async def prepare_spans(
+        self, spans: Iterable[Span], *, seconds: float, timeout: float | None = None,
+    ) -> int:
+        """The same for the keys of a claim's spans, though none exists yet."""
+        return await self._run(prepare_spans_call(spans, seconds, timeout))
 
     async def delete_range(
         self, start: Data = NOT_GIVEN, end: Data = NOT_GIVEN, *, prefix: Data = NOT_GIVEN,

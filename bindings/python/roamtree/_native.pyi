@@ -23,5 +23,5 @@ def get(client: Handle | None, queue: Queue, tag: int, arguments: tuple[Any, ...
 explain_get = insert = put = delete = scan = load = get
 atomic = add = touch = get
 claim = get
-take_rows = count = delete_range = prepare = get
+take_rows = count = delete_range = prepare = prepare_spans = get
 watch = get

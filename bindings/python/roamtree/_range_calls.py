@@ -1,9 +1,12 @@
 """The arguments and results of the calls on a whole range: take, count, delete_range and prepare."""
 
+from collections.abc import Iterable
+
 from . import _native
 from ._arguments import Data, milliseconds, unsigned
 from ._calls import Call, Identity, range_of
-from ._results import BadInput, Row, rows_of
+from ._results import NO, BadInput, No, Result, Row, rows_of
+from ._spans import Span, packed_spans
 
 
 class _NotGiven(bytes):
@@ -35,11 +38,22 @@ def take_call(start: Data, end: Data, prefix: Data, limit: int,
 
 def count_call(start: Data, end: Data, prefix: Data, timeout: float | None) -> Call[int]:
     return Call(_native.count, range_of(start, end, prefix), Identity(None, False, timeout),
-                lambda result: result[12])
+                rows_spread)
+
+
+def prepare_spans_call(spans: Iterable[Span], seconds: float, timeout: float | None) -> Call[int]:
+    arguments = (packed_spans(spans), milliseconds(seconds))
+    return Call(_native.prepare_spans, arguments, Identity(None, False, timeout), rows_spread)
 
 
 def delete_range_call(start: Data, end: Data, prefix: Data, identity: Identity) -> Call[None]:
     return Call(_native.delete_range, closed_range(start, end, prefix), identity, lambda _: None)
+
+
+def rows_spread(result: Result) -> int:
+    if result[1] == NO:
+        raise No("Some of the keys could not be moved; see `roamtree status`, and try again.")
+    return result[12]
 
 
 def prepare_call(start: Data, end: Data, prefix: Data, seconds: float,

@@ -6,10 +6,10 @@ from . import _native
 from ._arguments import Data, bounds_of, int64, milliseconds
 from ._calls import Call, Identity
 from ._results import NO, ConditionNotMet, Entry, No, NotFound, Result, entry_of
-from .steps import ADD, AtomicStep, checked
+from .steps import ADD, INSERT_ANY, INSERT_ANY_BINARY, AtomicStep, checked
 
-# For each step: the sum of an add, the value that a get found, or None.
-StepResults = list[int | bytes | None]
+# For each step: the sum of an add, the value that a get found, the keys of an insert_any, or None.
+StepResults = list[int | bytes | list[bytes] | None]
 
 
 class StepFailed(No):
@@ -22,6 +22,8 @@ class StepFailed(No):
         self.entry = entry
 
     def __str__(self) -> str:
+        if self.step.kind in (INSERT_ANY, INSERT_ANY_BINARY):
+            return f"Step {self.number} failed: too few of its keys under {self.step.key!r} were absent."
         found = "nothing" if self.entry is None else repr(self.entry.value)
         return f"Step {self.number} failed: {self.step.key!r} held {found}."
 
@@ -42,9 +44,15 @@ def results_of(steps: tuple[AtomicStep, ...], result: Result) -> StepResults:
     if failed := result[11]:
         raise StepFailed(failed, steps[failed - 1], entry_of(result))
     results: StepResults = [None] * len(steps)
-    for (_, value, _), number in zip(result[5], result[10], strict=True):
-        if number:
-            results[number - 1] = int(value) if steps[number - 1].kind == ADD else value
+    inserted: dict[int, list[bytes]] = {}
+    for (key, value, _), number in zip(result[5], result[10], strict=True):
+        if not number:
+            continue
+        if (kind := steps[number - 1].kind) in (INSERT_ANY, INSERT_ANY_BINARY):
+            results[number - 1] = keys = inserted.setdefault(number, [])
+            keys.append(key)
+        else:
+            results[number - 1] = int(value) if kind == ADD else value
     return results
 
 

@@ -8,13 +8,18 @@ A step sees what those before it have done. If one fails, none has any effect. T
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from ._arguments import Data, bounds_of, bytes_of, int64, items_of, milliseconds, wrong_type
+from ._arguments import Data, bounds_of, bytes_of, int64, items_of, milliseconds, unsigned, wrong_type
+from ._results import BadInput
+from ._spans import Span, packed_span
 
 __all__ = ["AtomicStep", "add", "delete", "expect", "expect_absent", "expect_present", "get",
-           "insert", "put", "touch"]
+           "insert", "insert_any", "put", "touch"]
 
 # The kinds of roamtree/c.h.
 INSERT, PUT, DELETE, ADD, TOUCH, EXPECT, EXPECT_PRESENT, EXPECT_ABSENT, GET = range(1, 10)
+INSERT_ANY, INSERT_ANY_BINARY = 12, 13
+# As kMaxKeyBytes of roamtree/client.h.
+MOST_KEY_BYTES = 1024
 
 
 class AtomicStep(NamedTuple):
@@ -31,6 +36,21 @@ class AtomicStep(NamedTuple):
 def insert(key: Data, value: Data, *, ttl: float | None = None) -> AtomicStep:
     """Fails if the key is present."""
     return AtomicStep(INSERT, bytes_of("key", key), bytes_of("value", value), milliseconds(ttl))
+
+
+def insert_any(span: Span, count: int, value: Data, *, ttl: float | None = None) -> AtomicStep:
+    """Inserts the first `count` absent keys of a span of at most 256, or fails if there are fewer.
+
+    Its result is the list of those keys.
+    """
+    prefix, first, last, width, big_endian = packed_span(span)
+    digits = max((last.bit_length() + 7) // 8, 1) if big_endian else len(str(last))
+    if not digits <= width <= MOST_KEY_BYTES:
+        raise BadInput(f"The span's width is {width}; use one from {digits} to {MOST_KEY_BYTES}.")
+    zeros = (b"\0" if big_endian else b"0") * (width - digits)
+    low, high = (number - (number >> 63 << 64) for number in (first, last))
+    return AtomicStep(INSERT_ANY_BINARY if big_endian else INSERT_ANY, bytes_of("prefix", prefix) + zeros,
+                      bytes_of("value", value), milliseconds(ttl), unsigned("count", count, 32), (low, high))
 
 
 def put(key: Data, value: Data, *, ttl: float | None = None) -> AtomicStep:

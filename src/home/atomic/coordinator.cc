@@ -1,5 +1,6 @@
 #include "home/atomic/coordinator.h"
 
+#include <spdlog/spdlog.h> // DBG
 #include <algorithm>
 
 #include "base/bound.h"
@@ -332,6 +333,7 @@ void Coordinator::refuse(Attempt& attempt, pb::Reply::Status status) {
 }
 
 void Coordinator::refuse_for_part(Attempt& attempt, const pb::Reply& reply) {
+  if (home_.random.below(500) == 0) spdlog::warn("DBG refuse_for_part {} {} member={}", int(reply.status()), reply.contended_key().size(), joints_.has_member(attempt.name.id()));
   const auto is_named = [&](std::string_view key) { return key == reply.contended_key(); };
   attempt.write.set_contended_key(walk::any_key_of(attempt.write, is_named) ? reply.contended_key() : "");
   const bool is_passed_on =

@@ -1,5 +1,6 @@
 #include "home/atomic/joint_attempts.h"
 
+#include <spdlog/spdlog.h> // DBG
 #include <algorithm>
 
 #include "base/bound.h"
@@ -53,7 +54,7 @@ void merge(const Want& added, Want& want) {
 }  // namespace
 
 void JointAttempts::note_contended(std::string_view key) {
-  contended_[key] = home_.clock.now() + kContendedFor + home_.allowance_for_disks();
+  contended_[std::string(key)] = home_.clock.now() + kContendedFor + home_.allowance_for_disks();
 }
 
 std::string_view JointAttempts::contended_key_of(const pb::Continuation& write) const {
@@ -201,8 +202,8 @@ Instant JointAttempts::next_due(Instant now) const {
 void JointAttempts::forget_old_keys(Instant now) {
   if (now < next_sweep_) return;
   next_sweep_ = now + kContendedFor / 4;
-  absl::erase_if(stalled_, [&](const auto& entry) { return entry.second <= now; });
-  absl::erase_if(contended_, [&](const auto& entry) {
+  std::erase_if(stalled_, [&](const auto& entry) { return entry.second <= now; });
+  std::erase_if(contended_, [&](const auto& entry) {
     const auto wants_it = [&](const auto& joint) { return joint.second.wants.contains(entry.first); };
     return entry.second <= now && std::ranges::none_of(joints_, wants_it);
   });
@@ -321,8 +322,10 @@ void JointAttempts::fetch(JointAttempt& joint, Wants::const_iterator first) {
   coordination.set_waiting(pb::Prepare::IN_ORDER);
   coordination.set_fetches(true);
   home_.responder.counters().fetches_of_keys++;
-  home_.requests.send(home_.requests.make_write(pb::Write::PREPARE, steps, serialize(coordination)),
-                      kFetchTimeoutMs,
+  pb::Continuation request =
+      home_.requests.make_write(pb::Write::PREPARE, steps, serialize(coordination));
+  request.set_is_urgent(true);
+  home_.requests.send(std::move(request), kFetchTimeoutMs,
                       [this, id = joint.name.id(), steps, at = home_.clock.now()](
                           const pb::Reply& reply) { take_answer(id, steps, at, reply); });
 }
@@ -384,6 +387,7 @@ void JointAttempts::take_rows(JointAttempt& joint, const std::string& steps, Ins
 // Refuses the members that want the key, and ends the joint attempt.
 void JointAttempts::give_up_on(JointAttempt& joint, const std::string& key,
                                const pb::Reply& reply) {
+  spdlog::warn("DBG give_up_on {} {} n={}", int(reply.status()), reply.contended_key().size(), joint.member_count);
   for (const uint64_t member : members_of(joint)) {
     if (members_.at(member).wants.contains(key)) refuse_(member, reply);
   }

@@ -139,8 +139,8 @@ class JointAttempts {
   const Refuse refuse_;
 
   // Each with the time at which it is forgotten.
-  absl::flat_hash_map<std::string, Instant> contended_;
-  absl::flat_hash_map<std::string, Instant> stalled_;
+  std::map<std::string, Instant, std::less<>> contended_;
+  std::map<std::string, Instant, std::less<>> stalled_;
   Instant next_sweep_{};
   std::map<uint64_t, JointAttempt> joints_;
   absl::flat_hash_map<uint64_t, Member> members_;

@@ -26,6 +26,9 @@ const Bound kMostPerSweep{"resolutions in a sweep", 1000, /*least=*/1};
 constexpr size_t kCommitsWorthAnEntry = 256;
 // A command that forgets commits stays far smaller than a packet.
 constexpr size_t kMostForgottenBytes = 1 << 20;
+// So many answers of "open" between two sweeps show that attempts are waiting in a queue.
+constexpr size_t kManyOpenAnswers = 16;
+constexpr Duration kPatienceTime = 5s;
 // These keep a shared RESOLVE well formed, in its coordination's size and in its steps.
 constexpr size_t kMostSharers = 64;
 constexpr size_t kMostStepsOfASharer = kMaxSteps / kMostSharers;
@@ -62,6 +65,7 @@ pb::Resolution resolution_of(const pb::CommitRecord& commit,
 
 void Resolver::resolve(const pb::Resolution& resolution, std::string keys, Done done) {
   pb::Continuation request = requests_.make_write(pb::Write::RESOLVE, keys, serialize(resolution));
+  request.set_is_urgent(!resolution.rows().empty());
   auto handler = [this, resolution, keys = std::move(keys),
                   done = std::move(done)](const pb::Reply& reply) {
     pb::PartResult result;
@@ -169,7 +173,7 @@ Instant Resolver::turn(Instant now) {
   if (!leadership_.is_followed(now)) return next_sweep_;
   forget_resolved_commits();
   resume_commits();
-  ask_about_old_intents();
+  ask_about_old_intents(now);
   return next_sweep_;
 }
 
@@ -211,13 +215,16 @@ void Resolver::resume_commits() {
   });
 }
 
-void Resolver::ask_about_old_intents() {
+void Resolver::ask_about_old_intents(Instant now) {
   const group::Group& group = leadership_.group();
+  // While their attempts wait in a long queue, to ask about each pin would double the work.
+  if (std::exchange(open_answers_, 0) >= kManyOpenAnswers) patient_until_ = now + kPatienceTime;
+  const uint64_t revocable_arrivals = now < patient_until_ ? sweeps_.back() : sweeps_.front();
   // By intent: one of its pins, and the keys of all.
   std::map<uint64_t, std::pair<const pb::Pin*, std::string>> old;
   group.intents().visit_pins(
       "", "", group::Access::kWrite, [&](const pb::Pin& pin, uint64_t arrival) {
-        if (arrival > swept_arrivals_ || asked_.contains(pin.intent()) ||
+        if (arrival > (pin.attempt().is_revocable() ? revocable_arrivals : sweeps_.front()) || asked_.contains(pin.intent()) ||
             group.owned_branches().find_served(pin.key()) == nullptr ||
             (!old.contains(pin.intent()) && kMostPerSweep.is_reached_by(old.size()))) {
           return;
@@ -226,7 +233,8 @@ void Resolver::ask_about_old_intents() {
         any_pin = &pin;
         walk::append_step({.key = pin.key()}, keys);
       });
-  swept_arrivals_ = group.intents().arrivals();
+  std::shift_right(sweeps_.begin(), sweeps_.end(), 1);
+  sweeps_.front() = group.intents().arrivals();
   for (auto& [intent, found] : old) ask_about(*found.first, std::move(found.second));
 }
 
@@ -249,6 +257,7 @@ void Resolver::ask_about(const pb::Pin& pin, std::string keys, bool is_awaited) 
     pb::AttemptOutcome outcome;
     if (reply.status() != pb::Reply::DONE || !outcome.ParseFromString(reply.value()) ||
         outcome.is_open() || outcome.resolution().intent() != intent) {
+      open_answers_ += outcome.is_open() ? 1 : 0;
       asked_.erase(intent);
       return;
     }

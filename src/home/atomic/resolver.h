@@ -12,6 +12,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <array>
 #include <deque>
 #include <functional>
 #include <map>
@@ -65,7 +66,7 @@ class Resolver {
   void note_resolved(uint64_t attempt);
   void forget_resolved_commits();
   void resume_commits();
-  void ask_about_old_intents();
+  void ask_about_old_intents(Instant now);
   void ask_about(const pb::Pin& pin, std::string keys, bool is_awaited = false);
 
   Leadership& leadership_;
@@ -84,8 +85,11 @@ class Resolver {
   replica::LogIndex forgotten_at_{};
   // The intents whose outcome is being asked for, or carried out.
   absl::flat_hash_set<uint64_t> asked_;
-  // The pins that had arrived by the last sweep are old at the next.
-  uint64_t swept_arrivals_ = 0;
+  // How many pins had arrived by each of the last sweeps, the latest first. Those that had by the
+  // latest are old. While the sweeps are patient, a revocable one must have by the earliest.
+  std::array<uint64_t, 20> sweeps_{};
+  size_t open_answers_ = 0;
+  Instant patient_until_{};
   Instant next_sweep_ = kNever;
 };
 

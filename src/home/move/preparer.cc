@@ -16,7 +16,9 @@ constexpr uint64_t kMostServers = 32;
 // Smaller pieces would be crossed by most scans.
 constexpr uint64_t kLeastRows = 64;
 constexpr size_t kMostExpectations = 256;
+// A piece is tried for half of this time, or so often, and is then left where it is for the rest.
 constexpr Duration kTryMemory = 2s;
+constexpr int kMostMoves = 2;
 
 // Every home chooses alike, and ranges with different ends begin at different servers.
 const Offer& server_for(uint64_t share, const pb::Forecast& forecast,
@@ -103,14 +105,18 @@ void Preparer::list_pieces(Instant now, pb::ServerStatus& status) const {
   }
 }
 
+// Returns whether the forecast must wait. A mover that is busy may be free a moment later.
 bool Preparer::hand_on(const Piece& piece, const Offer& target, Instant now) {
-  const bool was_tried = piece.range.low == tried_ && now < tried_until_;
-  if (was_tried) return false;
-  tried_ = piece.range.low;
-  tried_until_ = now + kTryMemory;
-  return std::ranges::any_of(target.groups(), [&](uint32_t group) {
+  if (piece.range.low != tried_ || now >= tried_at_ + kTryMemory) {
+    tried_ = piece.range.low;
+    tried_at_ = now;
+    moves_begun_ = 0;
+  }
+  if (moves_begun_ == kMostMoves || now >= tried_at_ + kTryMemory / 2) return false;
+  moves_begun_ += std::ranges::any_of(target.groups(), [&](uint32_t group) {
     return mover_.begin(piece.range, GroupId{group}, {.reason = pb::Handover::HOT, .lent = true});
   });
+  return true;
 }
 
 bool Preparer::expects_traffic_in(const KeyRange& range, Instant now) const {

@@ -61,10 +61,10 @@ class Preparer {
 
   // The oldest first.
   std::deque<Expectation> expectations_;
-  // The start of the last piece that was to be moved. If it is seen again soon, its move came to
-  // nothing, and it stays.
+  // The start of the last piece that was to be moved, and when that was first tried.
   std::string tried_;
-  Instant tried_until_{};
+  Instant tried_at_{};
+  int moves_begun_ = 0;
 };
 
 }  // namespace roamtree::home

@@ -1,0 +1,204 @@
+// Many writes across groups want the same keys (home/atomic/joint_attempts.h).
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "sim/atomic_story.h"
+
+namespace roamtree::sim::contention_test {
+namespace {
+
+using testing::HasSubstr;
+
+bool is_fetch(const Message& message) {
+  pb::Prepare prepare;
+  return is_prepare(message) &&
+         prepare.ParseFromString(message.continuation().write().coordination()) && prepare.fetches();
+}
+
+class Contention : public AtomicStory {
+ protected:
+  // Begins so many writes at once, from both clients.
+  std::vector<const Pending*> begin_all(int count, const auto& steps_of, AtomicOptions options = {}) {
+    std::vector<const Pending*> calls;
+    for (int number = 0; number < count; number++) {
+      calls.push_back(&begin(number % 2 == 0 ? alice : bob, steps_of(number), options));
+    }
+    return calls;
+  }
+
+  // The last row of each write that is done. The others must be definite noes.
+  std::multiset<int> sums_of(const std::vector<const Pending*>& calls) {
+    std::multiset<int> sums;
+    for (const Pending* call : calls) {
+      const Result result = end(*call);
+      EXPECT_LE(result.outcome, Outcome::kNo) << result.message;
+      if (result.ok()) sums.insert(std::stoi(std::string(result.rows[result.rows.size() - 1].value)));
+    }
+    return sums;
+  }
+
+  static std::multiset<int> one_to(int last) {
+    std::multiset<int> numbers;
+    for (int number = 1; number <= last; number++) numbers.insert(number);
+    return numbers;
+  }
+
+  // A sale in the first or the last group, which is counted in the middle one.
+  static Steps sale(int number, AtomicStep count = S::add("m", 1)) {
+    return {S::insert(fmt::format("{}{}", number % 3 == 0 ? 'a' : 't', number), ""), std::move(count)};
+  }
+
+  double total(const std::string& counter) {
+    double sum = 0;
+    for (SimulatedServer& server : cluster.servers()) {
+      for (const auto& [name, value] : server.process().counters()) sum += name == counter ? value : 0;
+    }
+    return sum;
+  }
+};
+
+TEST_F(Contention, SalesShareTurnsAtACounterThatComesLastAndNoneBeginsAgain) {
+  EXPECT_EQ(sums_of(begin_all(600, [](int number) { return sale(number); })), one_to(600));
+  EXPECT_EQ(get("m"), "600");
+  EXPECT_EQ(total("attempts"), 600);
+  EXPECT_LT(total("fetches_of_keys"), 60);
+}
+
+TEST_F(Contention, MembersThatFailChangeNothingAndStopNoOthers) {
+  // Each seat is wanted twice, and there is stock for fewer than there are seats.
+  const auto calls =
+      begin_all(400, [](int number) { return sale(number / 2, S::add("m", 1, {0, 150})); });
+  EXPECT_EQ(sums_of(calls), one_to(150));
+  EXPECT_EQ(end(begin(bob, &client::Engine::count, "", "", ReadOptions{})).count, 151);
+}
+
+TEST_F(Contention, ARepeatOfAMemberGetsItsFirstSum) {
+  std::vector<RequestId> ids(100);
+  std::ranges::generate(ids, [&] { return cluster.new_request_id(); });
+  std::vector<const Pending*> calls;
+  for (int number = 0; number < 300; number++) {
+    calls.push_back(&begin(number < 150 ? alice : bob, sale(number % 100), {.request_id = ids[number % 100]}));
+    if (number % 50 == 0) cluster.wait(1ms);
+  }
+  const std::multiset<int> sums = sums_of(calls);
+  for (int sum = 1; sum <= 100; sum++) EXPECT_EQ(sums.count(sum), 3) << sum;
+}
+
+TEST_F(Contention, TransfersInACircleAllEnd) {
+  constexpr std::array kAccounts = {"a", "m", "t"};
+  const auto calls = begin_all(600, [&](int number) {
+    const int to = number + 1 + number / 3 % 2;
+    return Steps{S::add(kAccounts.at(number % 3), -1), S::add(kAccounts.at(to % 3), 1)};
+  });
+  EXPECT_EQ(sums_of(calls).size(), 600);
+  for (const char* account : kAccounts) EXPECT_EQ(get(account), "0");
+  EXPECT_LT(total("attempts"), 3 * 600);
+}
+
+TEST_F(Contention, ClaimsShareACounter) {
+  std::vector<const Pending*> calls;
+  for (int number = 0; number < 300; number++) {
+    const std::vector<Span> row{{number % 2 == 0 ? "a" : "t", 0, 999, 3}};
+    calls.push_back(&begin(alice, &client::Engine::claim, row, 2, "sold",
+                           ClaimOptions{.ttl = 1h, .with = {S::add("m", 1)}}));
+  }
+  EXPECT_EQ(sums_of(calls), one_to(300));
+  EXPECT_LT(total("fetches_of_keys"), 60);
+}
+
+TEST_F(Contention, ASharedCounterKeepsTheTimeToLiveThatItsFirstAddGave) {
+  const auto calls = begin_all(200, [](int number) { return sale(number, S::add("m", 1, {}, 20s)); });
+  EXPECT_EQ(sums_of(calls), one_to(200));
+  cluster.wait(15s);
+  EXPECT_EQ(get("m"), "200");
+  cluster.wait(6s);
+  EXPECT_EQ(get("m"), std::nullopt);
+}
+
+TEST_F(Contention, AWatcherSeesEverySum) {
+  std::optional<Watched> watched;
+  std::string token;
+  const auto watch = [&] {
+    watched.reset();
+    bob.host().post([&] {
+      bob.engine().watch({.from = "m", .to = "n", .resume = token},
+                         [&](Watched found) { watched = std::move(found); });
+    });
+    EXPECT_TRUE(cluster.wait_until([&] { return watched.has_value(); }));
+    token = watched->token;
+  };
+  watch();
+  sums_of(begin_all(200, [](int number) { return sale(number); }));
+  int seen = 0;
+  for (int round = 0; round < 20 && seen < 200; round++) {
+    watch();
+    for (const KeyChange& change : watched->changes) {
+      EXPECT_EQ(change.previous.value_or("0"), std::to_string(seen));
+      EXPECT_EQ(change.value, std::to_string(++seen));
+    }
+  }
+  EXPECT_EQ(seen, 200);
+}
+
+TEST_F(Contention, AWriteThatFailsInItsOwnGroupAsksNoOtherAndIsRecorded) {
+  ASSERT_TRUE(run({S::put("a", "sold")}).ok());
+  const AtomicOptions options{.request_id = cluster.new_request_id()};
+  const Steps steps{S::insert("a", ""), S::add("m", 1)};
+  EXPECT_EQ(run(steps, options).failed_step, 1);
+  EXPECT_EQ(total("prepares"), 0);
+  ASSERT_TRUE(run({S::erase("a")}).ok());
+  EXPECT_EQ(run(steps, options).value, "sold");
+}
+
+TEST_F(Contention, ARefusalNamesTheKeyAndStatusBlamesNoServer) {
+  Trap& resolutions = cluster.intercept(is_resolving);
+  ASSERT_TRUE(run({S::put("t", ""), S::add("m", 1)}).ok());
+  const Result result = run({S::put("a", ""), S::add("m", 1)}, {.timeout = 8s});
+  EXPECT_EQ(result.outcome, Outcome::kRefused);
+  EXPECT_THAT(result.message, HasSubstr("the key \"m\""));
+  for (SimulatedServer& server : cluster.servers()) {
+    for (const pb::Outage& outage : server.process().outages()) {
+      EXPECT_NE(outage.cause(), pb::Outage::UNEXPLAINED);
+    }
+  }
+  resolutions.release();
+  EXPECT_TRUE(run({S::put("a", ""), S::add("m", 1)}).ok());
+  EXPECT_EQ(get("m"), "2");
+}
+
+// The parameter is the moment of the fault, so that it meets each step of some joint attempt.
+class ContentionUnderFaults : public Contention, public testing::WithParamInterface<int> {
+ protected:
+  void sell_during(const auto& fault) {
+    Trap& fetches = cluster.intercept(is_fetch);
+    const auto calls = begin_all(200, [](int number) { return sale(number); }, {.timeout = 20s});
+    ASSERT_TRUE(cluster.wait_for(fetches));
+    fetches.release();
+    cluster.wait(GetParam() * 300us);
+    fault();
+    EXPECT_EQ(sums_of(calls), one_to(200));
+    EXPECT_EQ(get("m"), "200");
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, ContentionUnderFaults, testing::Range(0, 12));
+
+TEST_P(ContentionUnderFaults, TheDecidingHomeDies) {
+  sell_during([&] { cluster.home_of("t").kill(); });
+}
+
+TEST_P(ContentionUnderFaults, TheCountersHomeDies) {
+  sell_during([&] { cluster.home_of("m").kill(); });
+}
+
+TEST_P(ContentionUnderFaults, TheCounterMovesToADecidingGroup) {
+  sell_during([&] { EXPECT_EQ(cluster.move({"m", "n"}, cluster.owner_of("t")), ""); });
+}
+
+TEST_P(ContentionUnderFaults, SomeDecidingKeysMove) {
+  sell_during([&] { EXPECT_EQ(cluster.move({"t", "t15"}, cluster.owner_of("a")), ""); });
+}
+
+}  // namespace
+}  // namespace roamtree::sim::contention_test
