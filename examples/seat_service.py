@@ -16,6 +16,7 @@ import roamtree
 
 HOLD_SECONDS = 600
 SEATS_FOR_EACH_BUYER = 6
+SEATS_IN_CARTS = 3
 EVENTS, ROWS, SEATS_IN_A_ROW = {"gala"}, "ABC", 10
 SEATS = {f"{event}/{row}/{number:02}"
          for event in EVENTS for row in ROWS for number in range(1, SEATS_IN_A_ROW + 1)}
@@ -101,6 +102,17 @@ def reason_for(no, limit):
     return OVER_LIMIT if no.step == limit else "that order is somebody else's"
 
 
+def cart(event, buyer, seats=2, seconds=HOLD_SECONDS):
+    rows = [roamtree.Span(f"{event}/{row}/", 1, SEATS_IN_A_ROW, width=2) for row in ROWS]
+    slots = roamtree.Span(f"cart/{event}/{buyer}/", 1, SEATS_IN_CARTS, width=1)
+    limit = roamtree.steps.insert_any(slots, int(seats), "", ttl=float(seconds))
+    try:
+        held = once(index.claim, rows, int(seats), f"held by {buyer}", ttl=float(seconds), steps=[limit])
+    except (roamtree.SoldOut, roamtree.StepFailed) as no:
+        raise roamtree.No(reason_for(no, limit)) from None
+    return "held " + b" ".join(held.keys).decode()
+
+
 def taken(event_or_row):
     rows = index.scan(prefix=event_or_row + "/")
     return "\n".join(f"{row.key.decode()}: {row.value.decode()}" for row in rows)
@@ -123,9 +135,11 @@ class BoxOffice(BaseHTTPRequestHandler):
     """GET /EVENT or /EVENT/ROW lists seats. POST /EVENT/ROW/SEAT/ACTION?buyer=NAME changes one.
 
     POST /EVENT/sell?buyer=NAME&order=ID&seats=N sells the best that are together.
+    POST /EVENT/cart?buyer=NAME&seats=N holds them.
     """
 
-    ACTIONS = {"hold": hold, "extend": extend, "buy": buy, "release": release, "sell": sell}
+    ACTIONS = {"hold": hold, "extend": extend, "buy": buy, "release": release, "sell": sell,
+               "cart": cart}
 
     def do_GET(self):
         self.answer(lambda: taken(self.path.strip("/")))
@@ -136,7 +150,7 @@ class BoxOffice(BaseHTTPRequestHandler):
         self.answer(lambda: self.act(action, name, dict(parse_qsl(url.query))))
 
     def act(self, action, name, options):
-        if name not in (EVENTS if action == "sell" else SEATS):
+        if name not in (EVENTS if action in ("sell", "cart") else SEATS):
             raise KeyError(name)
         return self.ACTIONS[action](name, **options)
 

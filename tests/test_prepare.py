@@ -1,6 +1,8 @@
 """The command prepare."""
 
-from harness import BAD_INPUT, PATIENTLY, assert_one_sentence
+import json
+
+from harness import BAD_INPUT, NO, PATIENTLY, assert_one_sentence
 from spread import group_of, text_of
 
 
@@ -14,7 +16,19 @@ def test_prepare_spreads_a_range_and_changes_no_row(cluster, key):
 
 
 def test_prepare_says_if_there_is_nothing_to_spread(cluster, key):
-    assert "no key" in cluster("prepare", "--from", key, "--to", key + "~", "--for", 1).stderr
+    assert "no key" in cluster("prepare", "--from", key, "--to", key + "~", "--for", 1, expect=NO).stderr
+
+
+def test_prepare_spreads_spans_with_no_key_and_status_lists_them(cluster, key):
+    assert cluster("prepare", "--spans", "-", "--for", 600, *PATIENTLY, stdin=f"{key}\t0000\t8999\n").stdout == ""
+    assert len({group_of(cluster, f"{key}{number:04}") for number in range(500, 9000, 1000)}) > 1
+    listed = json.loads(cluster("status", "--json").stdout)["prepared"]
+    assert any(key in one["from"] or one["from"] < key < one["to"] for one in listed)
+
+
+def test_prepare_takes_either_a_range_or_spans(cluster):
+    for words in [], ["--from", "a"], ["--spans", "-", "--from", "a", "--to", "b"]:
+        cluster("prepare", "--for", 1, *words, expect=BAD_INPUT)
 
 
 def test_prepare_takes_at_most_a_day(cluster, key):

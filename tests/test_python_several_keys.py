@@ -120,3 +120,23 @@ def test_an_empty_bound_widens_no_removal(index, key):
         raised(roamtree.BadInput, remove, key + "a", key + "c", prefix="")
     assert [row.value for row in index.take(key, roamtree.END_OF_KEYS)] == [b"sold"]
     assert index.take(prefix=b"\xff" * 999) == []
+
+
+def test_insert_any_limits_a_buyer(index, key):
+    floor = [Span(f"{key}/floor/", 1, 500, width=3)]
+    limit = steps.insert_any(Span(f"{key}/cart/", 1, 3, width=2), 2, "", ttl=600)
+    assert index.prepare_spans(floor, seconds=1) == 500
+    index.put(f"{key}/floor/002", "taken")
+    held = index.claim(floor, 2, "alice", ttl=600, steps=[limit], apart=True)
+    assert held.keys == [f"{key}/floor/00{number}".encode() for number in (1, 3)]
+    assert held.results == [[f"{key}/cart/0{number}".encode() for number in (1, 2)]]
+    with pytest.raises(roamtree.StepFailed, match="too few"):
+        index.claim(floor, 2, "alice", ttl=600, steps=[limit], apart=True)
+
+
+def test_insert_any_spells_binary_spans_as_a_claim_does(index, key):
+    span = Span(key, 2**64 - 2, 2**64 - 1, width=9, big_endian=True)
+    first = index.claim([span], 1, "").keys[0]
+    assert index.atomic([steps.insert_any(span, 1, "")]) == [[first[:-1] + b"\xff"]]
+    with pytest.raises(roamtree.BadInput, match="width"):
+        steps.insert_any(Span(key, 1, 10, width=1), 1, "")

@@ -21,6 +21,25 @@ uint64_t common_start(uint64_t own_ms, uint64_t proposed_ms) {
   return proposed_ms > own_ms && proposed_ms - own_ms <= kMostStartsApartMs ? proposed_ms : own_ms;
 }
 
+// A part has told of its new holds as if they began when it ran, but they begin with the decision.
+// The outputs must be in order.
+void date_new_holds(std::string_view steps, uint64_t holds_from_ms, pb::StepResults& results) {
+  absl::flat_hash_map<std::string_view, uint64_t> ttls_ms;
+  auto output = results.mutable_outputs()->begin();
+  for (walk::StepReader reader(steps); output != results.mutable_outputs()->end();) {
+    const std::optional<walk::StepView> step = reader.next();
+    if (!step) break;
+    const bool has_row = output->step() == reader.index();
+    const bool sets_expiry = step->is_candidate() ? has_row
+                                                  : step->kind <= walk::StepKind::kTouch &&
+                                                        step->kind != walk::StepKind::kAdd;
+    if (sets_expiry) ttls_ms[step->key] = step->ttl_ms;
+    if (!has_row) continue;
+    if (const uint64_t ttl_ms = ttls_ms[step->key]) output->set_expiry_ms(holds_from_ms + ttl_ms);
+    ++output;
+  }
+}
+
 // A write's coordination was parsed when it arrived, or was made by its home.
 template <typename Message>
 void parse_coordination(const LoggedWrite& write, Message& message) {
@@ -65,7 +84,9 @@ Verdict StepRun::decide(const LoggedWrite& write, std::string_view steps, uint64
   if (verdict != Verdict::kPassed) return verdict;
   if (decision_.is_only_to_fail() || !list_fetched_changes(write)) return Verdict::kHeldUp;
   write_rows();
-  if (!decision_.parts().empty()) record_commit(write.key, steps, holds_from_ms_);
+  if (decision_.parts().empty()) return verdict;
+  if (level_ >= kJointAttempts && write.ttl_ms != 0) date_new_holds(steps, holds_from_ms_, results_);
+  record_commit(write.key, steps, holds_from_ms_);
   return verdict;
 }
 

@@ -180,6 +180,9 @@ class ContentionUnderFaults : public Contention, public testing::WithParamInterf
     fault();
     EXPECT_EQ(sums_of(calls), one_to(200));
     EXPECT_EQ(get("m"), "200");
+    for (SimulatedServer& server : cluster.servers()) {
+      if (!server.running()) server.start();
+    }
   }
 };
 INSTANTIATE_TEST_SUITE_P(, ContentionUnderFaults, testing::Range(0, 12));

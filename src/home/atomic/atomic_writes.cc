@@ -4,7 +4,7 @@
 
 #include "base/probes.h"
 #include "base/serialize.h"
-#include "home/atomic/older_parts.h"
+#include "group/fingerprint.h"
 
 namespace roamtree::home {
 namespace {
@@ -54,10 +54,7 @@ bool AtomicWrites::begin_or_log(pb::Continuation& continuation, const group::Own
   std::string coordination;
   if (const std::string_view steps = walk::steps_of(continuation); !steps.empty()) {
     if (coordinator_.needs_attempt(continuation)) {
-      const group::Group& group = leadership_.group();
-      if (group.level() < kJointAttempts || !group.would_fail(steps, leadership_.time_ms())) {
-        return coordinator_.begin(continuation, owned);
-      }
+      if (!is_bound_to_fail(steps)) return coordinator_.begin(continuation, owned);
       RT_REACHED("atomic: a write was to fail in its own group, and pinned nothing");
       coordination = decision_only_to_fail();
     }
@@ -72,8 +69,22 @@ bool AtomicWrites::begin_or_log(pb::Continuation& continuation, const group::Own
   const std::deque<LoggedWrites::Entry>& logged = writer_.logged().all();
   const size_t logged_before = logged.size();
   if (!writer_.write(continuation, owned, now, coordination)) return false;
-  if (logged.size() > logged_before) hold_ends_.note_logged(logged.back(), end_ms);
+  if (logged.size() == logged_before) return true;
+  hold_ends_.note_logged(logged.back(), end_ms);
+  if (coordination.empty()) last_write_to(logged.back().continuation->key()) = logged.back().index;
   return true;
+}
+
+// Only a guess, which costs a commit if it is wrong. So none is made if a key is seen to be changing.
+bool AtomicWrites::is_bound_to_fail(std::string_view steps) {
+  const group::Group& group = leadership_.group();
+  const auto is_changing = [&](std::string_view key) { return !leadership_.has_applied(last_write_to(key)); };
+  return group.level() >= kJointAttempts && group.would_fail(steps, leadership_.time_ms()) &&
+         !walk::any_key_of(walk::first_key_of(steps), steps, is_changing);
+}
+
+replica::LogIndex& AtomicWrites::last_write_to(std::string_view key) {
+  return last_writes_.at(group::hash_of(key) % last_writes_.size());
 }
 
 bool AtomicWrites::prepare(pb::Continuation& continuation, const group::OwnedBranch& owned,

@@ -2,6 +2,7 @@
 // write passes through here on its way to the Writer. coordinator.h tells the protocol.
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "home/atomic/coordinator.h"
@@ -40,6 +41,8 @@ class AtomicWrites {
  private:
   bool begin_or_log(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
   bool prepare(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
+  bool is_bound_to_fail(std::string_view steps);
+  replica::LogIndex& last_write_to(std::string_view key);
   bool resolve(pb::Continuation& continuation, const group::OwnedBranch& owned, Instant now);
 
   const Leadership& leadership_;
@@ -52,6 +55,8 @@ class AtomicWrites {
   PinGate gate_;
   Resolver resolver_;
   Coordinator coordinator_;
+  // By a hash of the key: the latest entry with a write that began there, and needed no attempt.
+  std::array<replica::LogIndex, 256> last_writes_{};
   Instant next_revocation_{};
   // Reused for each write.
   pb::Prepare prepare_;

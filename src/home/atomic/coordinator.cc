@@ -1,6 +1,5 @@
 #include "home/atomic/coordinator.h"
 
-#include <spdlog/spdlog.h> // DBG
 #include <algorithm>
 
 #include "base/bound.h"
@@ -18,6 +17,7 @@ const Bound kMostOpenBytes{"bytes in a home's open attempts", 32 << 20, /*least=
 // An attempt that has given way pauses for about as long as the other needs to finish.
 constexpr Duration kShortestPause = 1ms;
 constexpr Duration kLongestPause = 5ms;
+constexpr Duration kAllowanceOfSlowDisks = 1s;
 // Longer than a caller that has been refused pauses before its next attempt.
 constexpr Duration kParkingTime = 300ms;
 // How long a joint attempt that has all its keys may wait to be logged.
@@ -62,8 +62,10 @@ bool Coordinator::would_run_steps(const pb::Continuation& write) const {
 bool Coordinator::begin(pb::Continuation& write, const group::OwnedBranch& owned) {
   const FeatureLevel level = home_.leadership.group().level();
   if (level < walk::traits_of(write).level || !home_.leadership.takes_proposals()) return false;
-  if (const auto open = by_request_.find(request_of(write)); open != by_request_.end()) {
-    return meet_open_attempt(write, *find(open->second));
+  if (!parked_.empty() && takes_over_parked_attempt(write)) return true;
+  if (requests_under_way_.contains(request_of(write))) {
+    write.set_contended_key(std::string(joints_.contended_key_of(write)));
+    return false;
   }
   if (const std::string_view stalled = joints_.stalled_key_of(write); !stalled.empty()) {
     write.set_contended_key(std::string(stalled));
@@ -77,19 +79,24 @@ bool Coordinator::begin(pb::Continuation& write, const group::OwnedBranch& owned
   return true;
 }
 
-// For another attempt by the caller at the same request. Returns false if that must wait.
-bool Coordinator::meet_open_attempt(pb::Continuation& write, Attempt& open) {
-  if (!joints_.has_member(open.name.id())) return false;
-  if (!open.is_parked || write.key() != open.write.key() ||
-      write.write().kind() != open.write.write().kind() ||
-      write.write().value() != open.write.write().value()) {
-    write.set_contended_key(std::string(joints_.contended_key_of(write)));
+// The library's own request ID changes after a refusal, but the nonce does not.
+bool Coordinator::takes_over_parked_attempt(pb::Continuation& write) {
+  const auto parked = parked_.find(home_.gate.identify(write).name);
+  if (parked == parked_.end() || requests_under_way_.contains(request_of(write))) return false;
+  Attempt& attempt = *find(parked->second);
+  const pb::Write& earlier = attempt.write.write();
+  if (write.key() != attempt.write.key() || write.write().kind() != earlier.kind() ||
+      write.write().value() != earlier.value() || write.write().caller_id() != earlier.caller_id()) {
+    end(attempt);
     return false;
   }
   RT_REACHED("atomic: a caller came back to its parked attempt");
-  open.write = std::move(write);
-  open.is_parked = false;
-  set_member_timer(open, open.write.timeout_ms() * 1ms / 2);
+  parked_.erase(parked);
+  attempt.write = std::move(write);
+  attempt.is_parked = false;
+  attempt.request = request_of(attempt.write);
+  requests_under_way_.insert(attempt.request);
+  set_member_timer(attempt, attempt.write.timeout_ms() * 1ms / 2);
   return true;
 }
 
@@ -100,7 +107,7 @@ void Coordinator::start(pb::Continuation& write, const group::OwnedBranch& owned
   Attempt& attempt = attempts_[id];
   attempt.lessons = lessons;
   attempt.request = request_of(write);
-  by_request_[attempt.request] = id;
+  requests_under_way_.insert(attempt.request);
   attempt.began_at = home_.clock.now();
   attempt.began_ms = home_.leadership.clocks().earliest_ms();
   attempt.bytes = 2 * (walk::footprint(write) + most_result_bytes(write));
@@ -156,7 +163,12 @@ void Coordinator::time_out_members(Instant now) {
     }
     attempt->write.set_contended_key(std::string(joints_.awaited_key_of(*attempt)));
     home_.responder.reject(attempt->write, pb::Reply::UNAVAILABLE);
+    if (!parked_.try_emplace(home_.gate.identify(attempt->write).name, id).second) {
+      end(*attempt);
+      continue;
+    }
     attempt->is_parked = true;
+    requests_under_way_.erase(attempt->request);
     set_member_timer(*attempt, kParkingTime);
   }
 }
@@ -333,7 +345,6 @@ void Coordinator::refuse(Attempt& attempt, pb::Reply::Status status) {
 }
 
 void Coordinator::refuse_for_part(Attempt& attempt, const pb::Reply& reply) {
-  if (home_.random.below(500) == 0) spdlog::warn("DBG refuse_for_part {} {} member={}", int(reply.status()), reply.contended_key().size(), joints_.has_member(attempt.name.id()));
   const auto is_named = [&](std::string_view key) { return key == reply.contended_key(); };
   attempt.write.set_contended_key(walk::any_key_of(attempt.write, is_named) ? reply.contended_key() : "");
   const bool is_passed_on =
@@ -349,8 +360,18 @@ void Coordinator::give_way(Attempt& attempt) {
   const int64_t left_ms = attempt.write.timeout_ms() - 2 * ((again - attempt.began_at) / 1ms);
   if (left_ms <= 0 || attempt.is_parked) return refuse(attempt, pb::Reply::UNAVAILABLE);
   attempt.write.set_timeout_ms(left_ms);
-  paused_.emplace(again, std::move(attempt.write));
+  // On slow disks the request must also outwait the pins that its other parts are making, or by
+  // wait-die its attempts would give way to each other for ever.
+  Duration allowance{};
+  for (walk::StepReader steps(walk::steps_of(attempt.write)); const auto step = steps.next();) {
+    const GroupId group = home_.requests.likely_group_of(step->key);
+    allowance = std::max(allowance, home_.requests.allowance_for_disks(group));
+  }
+  const bool outwaits = attempt.lessons.way == Way::kWaitDie && allowance >= kAllowanceOfSlowDisks;
+  const uint64_t request = attempt.request;
+  paused_.emplace(outwaits ? again + allowance / 2 : again, std::move(attempt.write));
   end(attempt);
+  requests_under_way_.insert(request);
 }
 
 void Coordinator::begin_again(Attempt& attempt) {
@@ -384,7 +405,11 @@ void Coordinator::end(Attempt& attempt, const pb::CommitRecord* commit) {
   }
   const uint64_t id = attempt.name.id();
   if (!attempt.is_logged) joints_.remove(id);
-  by_request_.erase(attempt.request);
+  if (attempt.is_parked) {
+    parked_.erase(home_.gate.identify(attempt.write).name);
+  } else {
+    requests_under_way_.erase(attempt.request);
+  }
   bytes_ -= attempt.bytes;
   attempts_.erase(id);
 }
@@ -438,6 +463,7 @@ Instant Coordinator::turn(Instant now) {
   }
   if (ready_.size() > still_waiting) wake = now;
   for (; !paused_.empty() && paused_.begin()->first <= now; paused_.erase(paused_.begin())) {
+    requests_under_way_.erase(request_of(paused_.begin()->second));
     home_.waiting.add(paused_.begin()->second);
     wake = now;
   }

@@ -75,6 +75,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <deque>
@@ -112,7 +113,7 @@ class Coordinator {
 
  private:
   Attempt* find(uint64_t id);
-  bool meet_open_attempt(pb::Continuation& write, Attempt& open);
+  bool takes_over_parked_attempt(pb::Continuation& write);
   void start(pb::Continuation& write, const group::OwnedBranch& owned, const Lessons& lessons);
   void go_on(Attempt& attempt, PartSender::Next next, const pb::Reply& reply);
   void end_stage(Attempt& attempt);
@@ -140,8 +141,10 @@ class Coordinator {
 
   // The open attempts, by ID. One stays open until its decision has been applied.
   absl::node_hash_map<uint64_t, Attempt> attempts_;
-  // The same IDs, by hashes of their request IDs.
-  absl::flat_hash_map<uint64_t, uint64_t> by_request_;
+  // Hashes of the request IDs of those that are not parked, and of the writes that have given way.
+  absl::flat_hash_set<uint64_t> requests_under_way_;
+  // The IDs of those that are, by the names of their writes (pin_gate.h).
+  absl::flat_hash_map<uint64_t, uint64_t> parked_;
   size_t bytes_ = 0;
   // Those whose decisions are ready to be logged, and those that are in the log, in order.
   std::vector<uint64_t> ready_;

@@ -1,6 +1,5 @@
 #include "home/atomic/joint_attempts.h"
 
-#include <spdlog/spdlog.h> // DBG
 #include <algorithm>
 
 #include "base/bound.h"
@@ -105,7 +104,7 @@ bool JointAttempts::add_fetched_keys(Attempt& attempt, std::string_view steps) c
 void JointAttempts::add(const Attempt& attempt) {
   const uint64_t id = attempt.name.id();
   remove(id);
-  Member member{.deciding_key = attempt.write.key(), .began_ms = attempt.name.began_ms()};
+  Member member{.deciding_key = attempt.write.key()};
   // Its own pins would keep it from a key for ever.
   const auto is_its_own = [&](const KeyRange& keys) {
     bool has_pin = false;
@@ -228,7 +227,6 @@ bool JointAttempts::place(uint64_t id, Member& member) {
     if (!is_new && want.high.empty() && chosen->member_count == 1) note_contended(key);
     merge(want, wanted->second);
   }
-  chosen->name.set_began_ms(std::min(chosen->name.began_ms(), member.began_ms));
   chosen->members.push_back(id);
   chosen->member_count++;
   chosen->change_bytes += member.change_bytes;
@@ -258,7 +256,8 @@ JointAttempt* JointAttempts::open(const Member& first) {
   JointAttempt& joint = joints_[id];
   joint.name.set_id(id);
   joint.name.set_deciding_key(first.deciding_key);
-  joint.name.set_began_ms(first.began_ms);
+  // By its members' ages, a home with a backlog would take turn after turn.
+  joint.name.set_began_ms(home_.leadership.present_ms());
   joint.name.set_era(raw(era_of_group(group)));
   joint.decision.mutable_record()->set_attempt(id);
   joint.decision.mutable_record()->set_deciding_key(first.deciding_key);
@@ -387,7 +386,6 @@ void JointAttempts::take_rows(JointAttempt& joint, const std::string& steps, Ins
 // Refuses the members that want the key, and ends the joint attempt.
 void JointAttempts::give_up_on(JointAttempt& joint, const std::string& key,
                                const pb::Reply& reply) {
-  spdlog::warn("DBG give_up_on {} {} n={}", int(reply.status()), reply.contended_key().size(), joint.member_count);
   for (const uint64_t member : members_of(joint)) {
     if (members_.at(member).wants.contains(key)) refuse_(member, reply);
   }

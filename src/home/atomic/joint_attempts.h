@@ -116,7 +116,6 @@ class JointAttempts {
   struct Member {
     Wants wants;
     std::string deciding_key;
-    uint64_t began_ms = 0;
     size_t change_bytes = 0;
     // Zero while it is in the line.
     uint64_t joint = 0;
