@@ -7,7 +7,7 @@ import pytest
 from fleet import shimmed
 from harness import DISK_FAILED, NO, PATIENTLY, wait_until
 from old_clusters import COMMITS, HOLD_S, fleet_at_ports_of, unpack
-from test_disk_faults import fill_up, mount_small_disk  # noqa: F401 (a fixture)
+from test_disk_faults import fill_up, giving_no_room_back, mount_small_disk  # noqa: F401 (a fixture)
 from test_upgrade import await_newest_level
 
 pytestmark = pytest.mark.parametrize("commit", COMMITS)
@@ -115,9 +115,12 @@ def test_a_disk_that_was_full_beforehand_loses_nothing(commit, mount_small_disk,
         ballast = fill_up(full)
         go_back(fleet, facts)
         start(others)
-        full.start()
-        if not has_spare:
-            assert full.await_exit() == DISK_FAILED and "make room" in full.log()
+        if has_spare:
+            full.start()
+        else:
+            with giving_no_room_back(full):
+                full.start()
+                assert full.await_exit() == DISK_FAILED and "make room" in full.log()
             ballast.unlink()
             start([full])
         await_newest_level(fleet)

@@ -131,10 +131,11 @@ Converted<ClaimOptions> convert(const roamtree_claim_options* given) {
   roamtree_claim_options known{};
   const size_t first_size = END_OF(roamtree_claim_options, with_count);
   if (const char* problem = read_struct(given, first_size, known)) return problem;
-  const roamtree_write_options as_write{.size = sizeof as_write,
-                                        .timeout_ms = known.timeout_ms,
-                                        .flags = known.flags & ~uint64_t{ROAMTREE_LEAVE_NO_SINGLE | ROAMTREE_APART},
-                                        .request_id = known.request_id};
+  const roamtree_write_options as_write{
+      .size = sizeof as_write,
+      .timeout_ms = known.timeout_ms,
+      .flags = known.flags & ~uint64_t{ROAMTREE_LEAVE_NO_SINGLE | ROAMTREE_APART},
+      .request_id = known.request_id};
   const Converted<WriteOptions> write = convert(&as_write, {});
   if (const auto* problem = std::get_if<const char*>(&write)) return *problem;
 
@@ -185,7 +186,8 @@ std::vector<Span> copy_of(std::span<const roamtree_span> spans) {
   std::vector<Span> copies;
   copies.reserve(spans.size());
   for (const roamtree_span& span : spans) {
-    copies.push_back({copy_of(span.prefix), span.first, span.last, span.width, span.big_endian != 0});
+    copies.push_back(
+        {copy_of(span.prefix), span.first, span.last, span.width, span.big_endian != 0});
   }
   return copies;
 }

@@ -388,8 +388,8 @@ bool start_claim(const Call& call) {
   Steps with;
   uint64_t flags = 0;
   roamtree_claim_options options{sizeof options};
-  if (!PyArg_ParseTuple(call.arguments, "O&IO&LO&KO&", to_spans, &spans, &count, to_bytes,
-                        &value, &options.ttl_ms, to_steps, &with, &flags,
+  if (!PyArg_ParseTuple(call.arguments, "O&IO&LO&KO&", to_spans, &spans, &count, to_bytes, &value,
+                        &options.ttl_ms, to_steps, &with, &flags,
                         to_identity<roamtree_claim_options>, &options)) {
     return false;
   }

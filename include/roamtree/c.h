@@ -328,9 +328,10 @@ enum {
   ROAMTREE_STEP_EXPECT_PRESENT = 7,
   ROAMTREE_STEP_EXPECT_ABSENT = 8,
   ROAMTREE_STEP_GET = 9,
-  /* `delta`, `bounds`, `value`, `ttl_ms`. Inserts the first `delta` absent keys of a span of at most
-   * 256, and fails if fewer are absent. The span is `key` followed by each number from `bounds->min`
-   * to `bounds->max`, in as many digits as the last has. Any further zeros belong in `key`. */
+  /* `delta`, `bounds`, `value`, `ttl_ms`. Inserts the first `delta` absent keys of a span of at
+   * most 256, and fails if fewer are absent. The span is `key` followed by each number from
+   * `bounds->min` to `bounds->max`, in as many digits as the last has. Any further zeros belong in
+   * `key`. */
   ROAMTREE_STEP_INSERT_ANY = 12,
   /* The same with unsigned binary numbers, most significant byte first. */
   ROAMTREE_STEP_INSERT_ANY_BINARY = 13

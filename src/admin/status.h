@@ -8,10 +8,10 @@
 #include <string>
 #include <vector>
 
-#include "base/key_ranges.h"
 #include "base/clock.h"
 #include "base/era.h"
 #include "base/ids.h"
+#include "base/key_ranges.h"
 #include "proto/cluster.pb.h"
 
 namespace roamtree::admin {

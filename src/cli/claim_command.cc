@@ -43,16 +43,18 @@ void require_one_standard_input(const ClaimRequest& request) {
 
 std::string sold_out(const ClaimRequest& request) {
   const char* plural = request.count == 1 ? "" : "s";
-  if (request.apart) return fmt::format("The spans do not have {} absent key{}.", request.count, plural);
+  if (request.apart)
+    return fmt::format("The spans do not have {} absent key{}.", request.count, plural);
   return fmt::format("No span has a run of {} absent key{}{}.", request.count, plural,
                      request.leave_no_single ? " that leaves none alone" : "");
 }
 
 void claim(Client& client, const ClaimRequest& request) {
   require_one_standard_input(request);
-  auto options =
-      identified(ClaimOptions{.ttl = request.ttl, .leave_no_single = request.leave_no_single, .apart = request.apart},
-                 request.request_id);
+  auto options = identified(
+      ClaimOptions{
+          .ttl = request.ttl, .leave_no_single = request.leave_no_single, .apart = request.apart},
+      request.request_id);
   const SpanFile spans(request.spans_path);
   std::optional<StepFile> steps;
   if (request.steps_path) options.with = steps.emplace(*request.steps_path).steps();

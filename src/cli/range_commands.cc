@@ -53,11 +53,13 @@ void delete_range(Client& client, const RangeRequest& request) {
 
 void prepare(Client& client, const RangeRequest& request) {
   const Result result =
-      request.spans_path ? client.prepare_spans(SpanFile(*request.spans_path).spans(), request.length)
-                         : client.prepare(request.lower(), request.upper(), request.length);
+      request.spans_path
+          ? client.prepare_spans(SpanFile(*request.spans_path).spans(), request.length)
+          : client.prepare(request.lower(), request.upper(), request.length);
   if (!result.ok()) throw Failure(result.outcome, result.message);
   if (result.count == 0) {
-    throw Failure(Outcome::kNo, "The range holds no key, so nothing was spread; give --spans instead.");
+    throw Failure(Outcome::kNo,
+                  "The range holds no key, so nothing was spread; give --spans instead.");
   }
 }
 
@@ -90,8 +92,9 @@ void declare_bounds(CLI::App& command, RangeRequest& request) {
 
 void declare_prepare(CLI::App& command, RangeRequest& request) {
   add_range_flags(command, request);
-  CLI::Option* spans = add_parsed(command, "--spans", "FILE", request.spans_path, parse_path,
-                                  "In place of a range: a claim's spans, whose keys need not exist");
+  CLI::Option* spans =
+      add_parsed(command, "--spans", "FILE", request.spans_path, parse_path,
+                 "In place of a range: a claim's spans, whose keys need not exist");
   command.get_option("--from")->needs("--to")->excludes(spans);
   command.get_option("--to")->needs("--from")->excludes(spans);
   command.parse_complete_callback([&command, spans] {

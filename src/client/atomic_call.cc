@@ -182,7 +182,8 @@ std::string steps_error(std::span<const AtomicStep> steps) {
     if (count > kMaxSteps) {
       error = fmt::format("is one too many; use at most {} steps{}", kMaxSteps, hint);
     } else if (error.empty() && bytes > kMaxStepBytes) {
-      error = fmt::format("takes the keys and values past 1 MiB; use fewer or shorter ones{}", hint);
+      error =
+          fmt::format("takes the keys and values past 1 MiB; use fewer or shorter ones{}", hint);
     }
     if (!error.empty()) return sentence(fmt::format("Step {}", index + 1), error);
   }
@@ -211,7 +212,8 @@ std::string pack_steps(std::span<const AtomicStep> steps) {
 
 Unpacked find_packed(std::span<const AtomicStep> steps, size_t packed_index, Unpacked from) {
   from.offset = packed_index - from.packed_before;
-  for (; from.index < steps.size() && from.offset >= packed_count(steps[from.index]); from.index++) {
+  for (; from.index < steps.size() && from.offset >= packed_count(steps[from.index]);
+       from.index++) {
     from.offset -= packed_count(steps[from.index]);
     from.packed_before += packed_count(steps[from.index]);
   }

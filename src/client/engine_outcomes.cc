@@ -50,8 +50,9 @@ void Engine::give_up(PendingCall& pending) {
   const std::string contention =
       pending.contended_key.empty()
           ? ""
-          : fmt::format("The write waited in vain for the key \"{}\", which other writes had pinned",
-                        escape(pending.contended_key));
+          : fmt::format(
+                "The write waited in vain for the key \"{}\", which other writes had pinned",
+                escape(pending.contended_key));
   if (!pending.write.in_doubt.empty()) {
     return fail(pending, Outcome::kUnknown,
                 "No answer came in time, so the write may or may not have taken effect." +

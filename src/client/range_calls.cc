@@ -155,7 +155,8 @@ class PrepareCall : public CountCall {
   void finish(Outcome outcome, std::string message) override {
     if (result_.count > kMaxPreparedRows) {
       outcome = Outcome::kBadInput;
-      message = fmt::format("The range holds over {} keys; prepare a narrower one.", kMaxPreparedRows);
+      message =
+          fmt::format("The range holds over {} keys; prepare a narrower one.", kMaxPreparedRows);
     } else if (outcome == Outcome::kDone && has_stayed_) {
       outcome = Outcome::kNo;
       message = "Some of the keys could not be moved; see `roamtree status`, and try again.";

@@ -73,7 +73,8 @@ Verdict StepRun::decide(const LoggedWrite& write, std::string_view steps, uint64
     if (results_.has_failure()) return Verdict::kFailed;
     // The key may have been in another group meanwhile, which has called the attempt aborted.
     const bool has_moved = branches_.find(Position{write.key})->epoch != decision_.epoch();
-    if ((has_moved && !decision_.is_only_to_fail()) || !find_joint_commit()) return Verdict::kHeldUp;
+    if ((has_moved && !decision_.is_only_to_fail()) || !find_joint_commit())
+      return Verdict::kHeldUp;
   }
   if (!add_local_steps(steps)) return Verdict::kHeldUp;
 
@@ -85,7 +86,8 @@ Verdict StepRun::decide(const LoggedWrite& write, std::string_view steps, uint64
   if (decision_.is_only_to_fail() || !list_fetched_changes(write)) return Verdict::kHeldUp;
   write_rows();
   if (decision_.parts().empty()) return verdict;
-  if (level_ >= kJointAttempts && write.ttl_ms != 0) date_new_holds(steps, holds_from_ms_, results_);
+  if (level_ >= kJointAttempts && write.ttl_ms != 0)
+    date_new_holds(steps, holds_from_ms_, results_);
   record_commit(write.key, steps, holds_from_ms_);
   return verdict;
 }
@@ -121,7 +123,8 @@ bool StepRun::list_fetched_changes(const LoggedWrite& write) {
   for (const Evaluation::Key& key : evaluation_.keys()) {
     if (key.fetched == nullptr || key.change == pb::Pin::NONE) continue;
     if (key.value && key.is_new_hold) return false;
-    pb::FetchedRow::Change& change = fetched_changes_.emplace_back(FetchedChange{key.fetched}).change;
+    pb::FetchedRow::Change& change =
+        fetched_changes_.emplace_back(FetchedChange{key.fetched}).change;
     change.set_kind(key.change);
     if (key.change == pb::Pin::PUT) change.mutable_value()->assign(key.value.value_or(""));
     change.set_keeps_expiry(key.expiry_ms != tree::kNoExpiry);

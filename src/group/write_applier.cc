@@ -320,7 +320,8 @@ bool WriteApplier::write_part(const LoggedWrite& write, tree::Edit& edit,
     if (used_ms != 0 && !time_.is_too_new(write.key, used_ms)) time_.note_used(used_ms);
   };
   note_date(date_ms);
-  if (write.kind == pb::Write::RESOLVE) std::ranges::for_each(step_run_.resolved_dates_ms(), note_date);
+  if (write.kind == pb::Write::RESOLVE)
+    std::ranges::for_each(step_run_.resolved_dates_ms(), note_date);
   commit_step_run(edit.row_change());
   apply_result.result.set_done(verdict == Verdict::kPassed);
   serialize(step_run_.part_result(), *apply_result.result.mutable_value());

@@ -20,12 +20,11 @@ FeatureLevel level_of(const pb::Continuation& continuation) {
     level = std::max(level, step->level());
   }
   const pb::Write& write = continuation.write();
-  const bool is_apart = write.kind() == pb::Write::CLAIM &&
-                        parse_travel(write.kind(), continuation.key(), write.value())
-                            .value_or(pb::Travel())
-                            .apart();
+  const bool is_apart =
+      write.kind() == pb::Write::CLAIM &&
+      parse_travel(write.kind(), continuation.key(), write.value()).value_or(pb::Travel()).apart();
   return is_apart || continuation.forecast().rows_per_sample() != 0 ? std::max(level, kAbsentKeys)
-                                                                : level;
+                                                                    : level;
 }
 
 KeyRanges keys_touched(pb::Write::Kind kind, std::string_view key, std::string_view value) {

@@ -99,7 +99,8 @@ class Buyers {
     if (result.ok()) {
       sold_++;
       if (ended >= from_ && ended < until_) times_ms_.push_back((ended - began) / 1.0ms);
-      if (buying_.seats == "best" && !result.rows.empty()) note_sold(event, result.rows[kSeatsInPurchase - 1]);
+      if (buying_.seats == "best" && !result.rows.empty())
+        note_sold(event, result.rows[kSeatsInPurchase - 1]);
     } else if (result.outcome != Outcome::kNo) {
       failure_ = std::move(result);
     }
@@ -131,7 +132,8 @@ class Buyers {
 int buy(const Settings& settings, const Buying& buying) {
   Buyers buyers(settings, buying);
   std::map<std::string, int64_t> before;
-  for (const char* key : {kCounter, kAccounts[0], kAccounts[1]}) before[key] = buyers.number_in(key);
+  for (const char* key : {kCounter, kAccounts[0], kAccounts[1]})
+    before[key] = buyers.number_in(key);
   const Instant from = now() + from_seconds(settings.warmup_seconds);
   std::vector<double> times_ms = buyers.run(from, from + std::chrono::seconds(settings.seconds));
   for (const auto& [key, added] : buyers.added()) {

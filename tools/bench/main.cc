@@ -159,8 +159,8 @@ void add_buy_options(CLI::App& app, Settings& settings, Buying& buying) {
   app.add_option("--seats", buying.seats, "The first four that are free, or four at random")
       ->check(CLI::IsMember({"best", "chosen"}));
   app.add_option("--events", buying.events, "How many are on sale")->check(CLI::Range(1, 100'000));
-  // These two are off because they make one or two keys the limit. Turn them on to measure just that
-  // (journal/contended-purchases.md).
+  // These two are off because they make one or two keys the limit. Turn them on to measure just
+  // that (journal/contended-purchases.md).
   app.add_flag("--counter", buying.counter, "Each purchase also adds to one counter");
   app.add_flag("--transfers", buying.transfers, "Only move money between two accounts, both ways")
       ->excludes("--counter");

@@ -225,7 +225,9 @@ void Steps::revoke(int key) const {
   if (!pin || !state_.keys.at(key).queue[0] || flaw_ == Flaw::kTriedPinsAreNeverGivenUp) return;
   State next = state_;
   Attempt& attempt = next.attempts.at(pin.attempt);
-  const auto is_waiting = [](const Need& need) { return need.status == Need::kAwaited && !need.is_answered; };
+  const auto is_waiting = [](const Need& need) {
+    return need.status == Need::kAwaited && !need.is_answered;
+  };
   if (attempt.phase != Attempt::kOpen || !is_tried(attempt.needs.at(key)) ||
       std::ranges::none_of(attempt.needs, is_waiting)) {
     return;

@@ -30,7 +30,8 @@ class AbsentKeys : public AtomicStory, public testing::WithParamInterface<bool> 
     return S::insert_any({"m", 1, 6, 1}, count, "held", ttl);
   }
   const Pending& begin_claim(std::vector<Span> spans, uint32_t count, ClaimOptions options) {
-    return begin(alice, &client::Engine::claim, std::move(spans), count, "sold", std::move(options));
+    return begin(alice, &client::Engine::claim, std::move(spans), count, "sold",
+                 std::move(options));
   }
   Result claim_apart(std::vector<Span> spans, uint32_t count, ClaimOptions options = {}) {
     options.apart = true;
@@ -77,7 +78,8 @@ TEST_P(AbsentKeys, ABuyersLimitNeedsNoRetryAndFreesItself) {
 TEST_P(AbsentKeys, ASemaphoreWhoseHoldsKeepEndingAdmitsNoMoreThanItHas) {
   std::vector<const Pending*> calls;
   for (int number = 0; number < 100; number++) {
-    calls.push_back(&begin(number % 2 == 0 ? alice : bob, {S::get("t"), any(1 + number % 2, 300ms)}));
+    calls.push_back(
+        &begin(number % 2 == 0 ? alice : bob, {S::get("t"), any(1 + number % 2, 300ms)}));
     cluster.wait(50ms);
   }
   std::map<std::string, std::set<WallTime>> ends;
@@ -102,7 +104,8 @@ TEST_P(AbsentKeys, AClaimApartGathersKeysFromEverySpanOrTakesNone) {
   EXPECT_EQ(claim_apart(spans, 8).outcome, Outcome::kNo);
   const ClaimOptions options{.with = {S::add("u", 1)}, .request_id = cluster.new_request_id()};
   for (int repeat = 0; repeat < 2; repeat++) {
-    EXPECT_THAT(keys_of(claim_apart(spans, 5, options)), ElementsAre("m1", "m3", "m5", "t2", "m6", "u"));
+    EXPECT_THAT(keys_of(claim_apart(spans, 5, options)),
+                ElementsAre("m1", "m3", "m5", "t2", "m6", "u"));
   }
   EXPECT_EQ(get("u"), "1");
   EXPECT_EQ(claim_apart(spans, 2, {.with = {S::expect_absent("u")}}).failed_step, 1);
@@ -142,7 +145,8 @@ TEST_F(AtomicStory, InputPastTheLimitsOfInsertAnyIsNamedAndChangesNothing) {
 
 TEST_F(AtomicStory, PreparedSpansAreSpreadThoughNoKeyExists) {
   std::vector<Span> rows(50);
-  for (size_t row = 0; row < rows.size(); row++) rows[row] = {fmt::format("b{:02}/", row), 0, 99, 2};
+  for (size_t row = 0; row < rows.size(); row++)
+    rows[row] = {fmt::format("b{:02}/", row), 0, 99, 2};
   const Result result = end(begin(alice, &client::Engine::prepare_spans, rows, 60s, ReadOptions{}));
   EXPECT_TRUE(result.ok()) << result.message;
   EXPECT_EQ(result.count, 5000);

@@ -14,13 +14,15 @@ using testing::HasSubstr;
 bool is_fetch(const Message& message) {
   pb::Prepare prepare;
   return is_prepare(message) &&
-         prepare.ParseFromString(message.continuation().write().coordination()) && prepare.fetches();
+         prepare.ParseFromString(message.continuation().write().coordination()) &&
+         prepare.fetches();
 }
 
 class Contention : public AtomicStory {
  protected:
   // Begins so many writes at once, from both clients.
-  std::vector<const Pending*> begin_all(int count, const auto& steps_of, AtomicOptions options = {}) {
+  std::vector<const Pending*> begin_all(int count, const auto& steps_of,
+                                        AtomicOptions options = {}) {
     std::vector<const Pending*> calls;
     for (int number = 0; number < count; number++) {
       calls.push_back(&begin(number % 2 == 0 ? alice : bob, steps_of(number), options));
@@ -34,7 +36,8 @@ class Contention : public AtomicStory {
     for (const Pending* call : calls) {
       const Result result = end(*call);
       EXPECT_LE(result.outcome, Outcome::kNo) << result.message;
-      if (result.ok()) sums.insert(std::stoi(std::string(result.rows[result.rows.size() - 1].value)));
+      if (result.ok())
+        sums.insert(std::stoi(std::string(result.rows[result.rows.size() - 1].value)));
     }
     return sums;
   }
@@ -47,13 +50,15 @@ class Contention : public AtomicStory {
 
   // A sale in the first or the last group, which is counted in the middle one.
   static Steps sale(int number, AtomicStep count = S::add("m", 1)) {
-    return {S::insert(fmt::format("{}{}", number % 3 == 0 ? 'a' : 't', number), ""), std::move(count)};
+    return {S::insert(fmt::format("{}{}", number % 3 == 0 ? 'a' : 't', number), ""),
+            std::move(count)};
   }
 
   double total(const std::string& counter) {
     double sum = 0;
     for (SimulatedServer& server : cluster.servers()) {
-      for (const auto& [name, value] : server.process().counters()) sum += name == counter ? value : 0;
+      for (const auto& [name, value] : server.process().counters())
+        sum += name == counter ? value : 0;
     }
     return sum;
   }
@@ -68,8 +73,9 @@ TEST_F(Contention, SalesShareTurnsAtACounterThatComesLastAndNoneBeginsAgain) {
 
 TEST_F(Contention, MembersThatFailChangeNothingAndStopNoOthers) {
   // Each seat is wanted twice, and there is stock for fewer than there are seats.
-  const auto calls =
-      begin_all(400, [](int number) { return sale(number / 2, S::add("m", 1, {0, 150})); });
+  const auto calls = begin_all(400, [](int number) {
+    return sale(number / 2, S::add("m", 1, {0, 150}));
+  });
   EXPECT_EQ(sums_of(calls), one_to(150));
   EXPECT_EQ(end(begin(bob, &client::Engine::count, "", "", ReadOptions{})).count, 151);
 }
@@ -79,7 +85,8 @@ TEST_F(Contention, ARepeatOfAMemberGetsItsFirstSum) {
   std::ranges::generate(ids, [&] { return cluster.new_request_id(); });
   std::vector<const Pending*> calls;
   for (int number = 0; number < 300; number++) {
-    calls.push_back(&begin(number < 150 ? alice : bob, sale(number % 100), {.request_id = ids[number % 100]}));
+    calls.push_back(
+        &begin(number < 150 ? alice : bob, sale(number % 100), {.request_id = ids[number % 100]}));
     if (number % 50 == 0) cluster.wait(1ms);
   }
   const std::multiset<int> sums = sums_of(calls);
@@ -109,7 +116,8 @@ TEST_F(Contention, ClaimsShareACounter) {
 }
 
 TEST_F(Contention, ASharedCounterKeepsTheTimeToLiveThatItsFirstAddGave) {
-  const auto calls = begin_all(200, [](int number) { return sale(number, S::add("m", 1, {}, 20s)); });
+  const auto calls =
+      begin_all(200, [](int number) { return sale(number, S::add("m", 1, {}, 20s)); });
   EXPECT_EQ(sums_of(calls), one_to(200));
   cluster.wait(15s);
   EXPECT_EQ(get("m"), "200");

@@ -246,7 +246,8 @@ Fault Purchases::check_direct_payment(const Deal& deal, const Result& result) {
     return check_sum(deal, result.rows.size() == 1 ? result.rows[0].value : "");
   }
   const Ticket& own = deal.sale.ticket;
-  const uint64_t seat = own.first_seat + result.failed_step - 1 - (has_counter_ && !counter_is_last_ ? 1 : 0);
+  const uint64_t seat =
+      own.first_seat + result.failed_step - 1 - (has_counter_ && !counter_is_last_ ? 1 : 0);
   const std::optional<Ticket> holder = Ticket::decode(result.value.value_or(""));
   if (!own.covers(seat) || !holder) return "a payment failed, but not for a seat that is taken";
   if (holder->order == own.order) return "a payment lost to itself";

@@ -75,10 +75,13 @@ bool AtomicWrites::begin_or_log(pb::Continuation& continuation, const group::Own
   return true;
 }
 
-// Only a guess, which costs a commit if it is wrong. So none is made if a key is seen to be changing.
+// Only a guess, which costs a commit if it is wrong. So none is made if a key is seen to be
+// changing.
 bool AtomicWrites::is_bound_to_fail(std::string_view steps) {
   const group::Group& group = leadership_.group();
-  const auto is_changing = [&](std::string_view key) { return !leadership_.has_applied(last_write_to(key)); };
+  const auto is_changing = [&](std::string_view key) {
+    return !leadership_.has_applied(last_write_to(key));
+  };
   return group.level() >= kJointAttempts && group.would_fail(steps, leadership_.time_ms()) &&
          !walk::any_key_of(walk::first_key_of(steps), steps, is_changing);
 }

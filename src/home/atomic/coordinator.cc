@@ -36,8 +36,10 @@ Coordinator::Coordinator(const Collaborators& home)
     : home_(home),
       joints_(home_, [this](uint64_t member,
                             const pb::Reply& reply) { refuse_for_part(*find(member), reply); }),
-      parts_(home_, joints_,
-             {std::bind_front(&Coordinator::find, this), std::bind_front(&Coordinator::go_on, this)}) {}
+      parts_(
+          home_, joints_,
+          {std::bind_front(&Coordinator::find, this), std::bind_front(&Coordinator::go_on, this)}) {
+}
 
 Attempt* Coordinator::find(uint64_t id) {
   const auto found = attempts_.find(id);
@@ -86,7 +88,8 @@ bool Coordinator::takes_over_parked_attempt(pb::Continuation& write) {
   Attempt& attempt = *find(parked->second);
   const pb::Write& earlier = attempt.write.write();
   if (write.key() != attempt.write.key() || write.write().kind() != earlier.kind() ||
-      write.write().value() != earlier.value() || write.write().caller_id() != earlier.caller_id()) {
+      write.write().value() != earlier.value() ||
+      write.write().caller_id() != earlier.caller_id()) {
     end(attempt);
     return false;
   }
@@ -137,7 +140,8 @@ void Coordinator::end_stage(Attempt& attempt) {
   attempt.asked_time.reset();
   if (!attempt.fetched_keys.empty() && attempt.runs_own_steps()) {
     joints_.add(attempt);
-    const Duration left = attempt.write.timeout_ms() * 1ms / 2 - (home_.clock.now() - attempt.began_at);
+    const Duration left =
+        attempt.write.timeout_ms() * 1ms / 2 - (home_.clock.now() - attempt.began_at);
     return set_member_timer(attempt, left);
   }
   attempt.give_up_at = home_.clock.now() + attempt.timeout_ms() * 1ms / 2;
@@ -276,7 +280,8 @@ void Coordinator::decide_members(JointAttempt& joint, Instant now) {
     for (const uint64_t member : joints_.members_of(joint)) find(member)->asked_time.reset();
   }
   std::vector<Attempt*> ready;
-  const bool has_key = decider_.branch_since(joint.decision.epoch(), joint.name.deciding_key()) != nullptr;
+  const bool has_key =
+      decider_.branch_since(joint.decision.epoch(), joint.name.deciding_key()) != nullptr;
   if (!has_key) {
     for (const uint64_t member : joints_.members_of(joint)) {
       if (!home_.serves(find(member)->write.key())) give_way(*find(member));
@@ -305,7 +310,8 @@ bool Coordinator::sort_out_members(JointAttempt& joint, Instant now, std::vector
   for (const uint64_t id : joints_.members_of(joint)) {
     Attempt& member = *find(id);
     if (member.is_parked) continue;
-    const bool has_key = decider_.branch_since(member.decision.epoch(), member.write.key()) != nullptr;
+    const bool has_key =
+        decider_.branch_since(member.decision.epoch(), member.write.key()) != nullptr;
     const Verdict verdict = has_key ? decider_.judge(member, &joint, now) : Verdict::kGiveWay;
     awaits_time |= verdict == Verdict::kAwaitTime;
     has_waiters |= verdict == Verdict::kWait;
@@ -346,7 +352,8 @@ void Coordinator::refuse(Attempt& attempt, pb::Reply::Status status) {
 
 void Coordinator::refuse_for_part(Attempt& attempt, const pb::Reply& reply) {
   const auto is_named = [&](std::string_view key) { return key == reply.contended_key(); };
-  attempt.write.set_contended_key(walk::any_key_of(attempt.write, is_named) ? reply.contended_key() : "");
+  attempt.write.set_contended_key(walk::any_key_of(attempt.write, is_named) ? reply.contended_key()
+                                                                            : "");
   const bool is_passed_on =
       reply.status() == pb::Reply::OVERLOADED || reply.status() == pb::Reply::STANDBY;
   refuse(attempt, is_passed_on ? reply.status() : pb::Reply::UNAVAILABLE);
@@ -377,7 +384,8 @@ void Coordinator::give_way(Attempt& attempt) {
 void Coordinator::begin_again(Attempt& attempt) {
   const group::OwnedBranch* owned =
       home_.leadership.group().owned_branches().find_served(attempt.write.key());
-  if (owned == nullptr || attempt.is_parked || !home_.leadership.is_held()) return give_way(attempt);
+  if (owned == nullptr || attempt.is_parked || !home_.leadership.is_held())
+    return give_way(attempt);
   home_.responder.counters().attempts_that_gave_way++;
   home_.gate.release(home_.gate.identify(attempt.write, attempt.name.began_ms()));
   pb::Continuation write = std::move(attempt.write);
@@ -445,7 +453,8 @@ Instant Coordinator::turn(Instant now) {
   for (JointAttempt* joint : joints_.take_keys(now)) decide_members(*joint, now);
   time_out_members(now);
   Instant wake = kNever;
-  const Duration allowance = ready_.empty() && member_timers_.empty() ? 0ns : home_.allowance_for_disks();
+  const Duration allowance =
+      ready_.empty() && member_timers_.empty() ? 0ns : home_.allowance_for_disks();
   if (!member_timers_.empty()) wake = std::min(wake, member_timers_.top().first + allowance);
   size_t still_waiting = 0;
   for (const uint64_t id : std::exchange(ready_, {})) {

@@ -24,8 +24,9 @@ std::optional<Instant> Decider::confirmed_now(Attempt& attempt) const {
   if (leadership.confirmed_reads() < *attempt.asked_time) return std::nullopt;
   leadership.reread_clocks();
   const Instant now = home_.clock.now();
-  const int64_t paused_ms = static_cast<int64_t>(leadership.clocks().latest_ms() - attempt.began_ms) -
-                            (now - attempt.began_at) / 1ms;
+  const int64_t paused_ms =
+      static_cast<int64_t>(leadership.clocks().latest_ms() - attempt.began_ms) -
+      (now - attempt.began_at) / 1ms;
   return now + std::clamp<int64_t>(paused_ms, 0, kLongestUnseenPause / 1ms) * 1ms;
 }
 

@@ -203,7 +203,9 @@ void JointAttempts::forget_old_keys(Instant now) {
   next_sweep_ = now + kContendedFor / 4;
   std::erase_if(stalled_, [&](const auto& entry) { return entry.second <= now; });
   std::erase_if(contended_, [&](const auto& entry) {
-    const auto wants_it = [&](const auto& joint) { return joint.second.wants.contains(entry.first); };
+    const auto wants_it = [&](const auto& joint) {
+      return joint.second.wants.contains(entry.first);
+    };
     return entry.second <= now && std::ranges::none_of(joints_, wants_it);
   });
 }
@@ -216,7 +218,8 @@ bool JointAttempts::place(uint64_t id, Member& member) {
     const auto is_shared = [&joint = joint](const auto& want) {
       return want.second.high.empty() && joint.wants.contains(want.first);
     };
-    if (joint.state != State::kTakingKeys || std::ranges::none_of(member.wants, is_shared)) continue;
+    if (joint.state != State::kTakingKeys || std::ranges::none_of(member.wants, is_shared))
+      continue;
     has_rival = true;
     if (fits(member, joint)) chosen = &joint;
   }
@@ -246,8 +249,8 @@ bool JointAttempts::fits(const Member& member, const JointAttempt& joint) {
   const auto is_fetched = [](const auto& want) { return want.second.high.empty(); };
   return !kMostMembers.is_reached_by(joint.member_count) &&
          !kMostChangeBytes.is_exceeded_by(joint.change_bytes + member.change_bytes) &&
-         (new_keys == 0 ||
-          !kMostFetchedKeys.is_exceeded_by(std::ranges::count_if(joint.wants, is_fetched) + new_keys));
+         (new_keys == 0 || !kMostFetchedKeys.is_exceeded_by(
+                               std::ranges::count_if(joint.wants, is_fetched) + new_keys));
 }
 
 JointAttempt* JointAttempts::open(const Member& first) {
@@ -378,8 +381,8 @@ void JointAttempts::take_rows(JointAttempt& joint, const std::string& steps, Ins
                            {asked_at, reply.rows_time_ms(), reply.earlier_rows_time_ms()},
                            now,
                            std::move(*result.mutable_holds())});
-  joint.holds_end_at = std::min(joint.holds_end_at,
-                                stands_until(reply.expiry_ms(), reply.rows_time_ms(), asked_at));
+  joint.holds_end_at =
+      std::min(joint.holds_end_at, stands_until(reply.expiry_ms(), reply.rows_time_ms(), asked_at));
   joint.barred_through_ms = std::max(joint.barred_through_ms, result.barred_through_ms());
 }
 

@@ -1,8 +1,8 @@
 // How many writes share one turn at a contended key of another group (coordinator.h).
 //
 // A pin lasts for two commits, so a key that each write pinned for itself would serve a few hundred
-// a second. Instead an attempt first gets its other intents, and then becomes a *member* of a *joint
-// attempt*, which has an ID and a deciding key of its own:
+// a second. Instead an attempt first gets its other intents, and then becomes a *member* of a
+// *joint attempt*, which has an ID and a deciding key of its own:
 //
 //   1. It takes its members' contended keys in the order of the keys, waiting for each in a queue.
 //      It *fetches* a key of another group: that group pins it, and returns its row. It *keeps* a
@@ -15,7 +15,8 @@
 //
 // Invariants, beside those of coordinator.h:
 //
-//   - Only the home that logged the record adds to it, and nothing else comes between in the log. So
+//   - Only the home that logged the record adds to it, and nothing else comes between in the log.
+//   So
 //     whoever finds the record later finds it complete, even if only some members were committed.
 //   - Each member meets its own retry record, and has its own outcome.
 //   - It never waits for a member. One that cannot be decided now is left for the next.

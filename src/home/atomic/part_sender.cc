@@ -94,7 +94,8 @@ void PartSender::ask_at_once(Attempt& attempt, const Part& part) {
   attempt.sent += static_cast<int>(by_group.size());
   const bool is_older = attempt.lessons.way == Way::kWaitDie;
   for (auto& [group, smaller] : by_group) {
-    send(attempt, std::move(smaller), is_older ? pb::Prepare::FOR_LATER_ATTEMPTS : pb::Prepare::NEVER);
+    send(attempt, std::move(smaller),
+         is_older ? pb::Prepare::FOR_LATER_ATTEMPTS : pb::Prepare::NEVER);
   }
 }
 
@@ -145,10 +146,9 @@ void PartSender::send(Attempt& attempt, Part part, pb::Prepare::Waiting waiting)
   coordination_.set_compares_ends(true);
   coordination_.set_waiting(waiting);
   const pb::Write& write = attempt.write.write();
-  coordination_.set_date_ms(
-      write.has_caller_id()
-          ? group::request_date_ms(group::LoggedWrite::of(attempt.write.key(), write))
-          : 0);
+  coordination_.set_date_ms(write.has_caller_id() ? group::request_date_ms(group::LoggedWrite::of(
+                                                        attempt.write.key(), write))
+                                                  : 0);
   pb::Continuation request =
       home_.requests.make_write(pb::Write::PREPARE, part.steps, serialize(coordination_));
   request.set_owner(attempt.write.owner());
@@ -227,7 +227,8 @@ PartSender::Next PartSender::take_busy_keys(Attempt& attempt, const Part& part,
     return Next::kBeginAgain;
   }
   Part rest;
-  const bool can_fetch = !walk::has_candidates(part.steps) && joints_.add_fetched_keys(attempt, part);
+  const bool can_fetch =
+      !walk::has_candidates(part.steps) && joints_.add_fetched_keys(attempt, part);
   for (walk::StepReader steps(part.steps); const auto step = steps.next();) {
     if (attempt.fetched_keys.contains(step->key)) continue;
     rest.indexes.push_back(part.indexes[steps.index()]);

@@ -18,7 +18,8 @@ constexpr Duration kContentionMemory = 100ms;
 // A caller's ID may have been made long before its write, or by a wrong clock. It puts the write no
 // further than this ahead of others, or behind them.
 constexpr uint64_t kMostHeadStartMs = 250;
-// A write that pins nothing takes no turn from anybody, so it goes before attempts of about its age.
+// A write that pins nothing takes no turn from anybody, so it goes before attempts of about its
+// age.
 constexpr uint64_t kHeadStartOfWritesMs = 2 * kMostHeadStartMs;
 
 bool is_earlier(const pb::Attempt& a, const pb::Attempt& b) {
@@ -43,10 +44,11 @@ Reservations::Waiter PinGate::identify(const pb::Continuation& write, uint64_t b
 
 Reservations::Waiter PinGate::identify(const pb::Continuation& write, const pb::Prepare& prepare) {
   const pb::Attempt& attempt = prepare.attempt();
-  return {.name = group::hash_with_seed(write.write().value(), group::hash_of(attempt.deciding_key())),
-          .began_ms = attempt.began_ms(),
-          .kind = Reservations::Waiter::Kind::kPin,
-          .may_return = prepare.waiting() == pb::Prepare::FOR_LATER_ATTEMPTS};
+  return {
+      .name = group::hash_with_seed(write.write().value(), group::hash_of(attempt.deciding_key())),
+      .began_ms = attempt.began_ms(),
+      .kind = Reservations::Waiter::Kind::kPin,
+      .may_return = prepare.waiting() == pb::Prepare::FOR_LATER_ATTEMPTS};
 }
 
 void PinGate::Obstacles::add(std::string_view key, Passage its_passage) {
@@ -82,7 +84,8 @@ PinGate::Passage PinGate::admit(pb::Continuation& write, const Reservations::Wai
       waiter, obstacles.first_key, [&] { return keys_of(write); }, leadership_.group().intents(),
       now);
   const auto is_reserved_too = [&](std::string_view key) { return key < obstacles.first_key; };
-  if (asker.holder != nullptr || kind == pb::Write::CLAIM || walk::any_key_of(write, is_reserved_too)) {
+  if (asker.holder != nullptr || kind == pb::Write::CLAIM ||
+      walk::any_key_of(write, is_reserved_too)) {
     note_awaited(obstacles.first_key);
   }
   write.set_contended_key(std::move(obstacles.first_key));
@@ -90,10 +93,11 @@ PinGate::Passage PinGate::admit(pb::Continuation& write, const Reservations::Wai
 }
 
 void PinGate::note_awaited(std::string_view key) {
-  leadership_.group().intents().visit_pins(
-      key, successor_of(key), Access::kWrite, [&](const pb::Pin& pin, uint64_t /*arrival*/) {
-        if (pin.attempt().is_revocable() && !is_ending(pin)) awaited_.try_emplace(pin.intent(), pin);
-      });
+  leadership_.group().intents().visit_pins(key, successor_of(key), Access::kWrite,
+                                           [&](const pb::Pin& pin, uint64_t /*arrival*/) {
+                                             if (pin.attempt().is_revocable() && !is_ending(pin))
+                                               awaited_.try_emplace(pin.intent(), pin);
+                                           });
 }
 
 void PinGate::note_contended(std::string_view key, Instant now) {
@@ -222,7 +226,8 @@ PinGate::Passage PinGate::pass_step(const walk::StepView& step, const Reservatio
                          passage = std::max(passage, pass_pin(pin, asker));
                        });
   }
-  if (passage == Passage::kGo && RT_REACHED_IF("atomic: a reservation kept out a pin", is_kept_out)) {
+  if (passage == Passage::kGo &&
+      RT_REACHED_IF("atomic: a reservation kept out a pin", is_kept_out)) {
     const bool yields = asker.waiting == pb::Prepare::FOR_LATER_ATTEMPTS && asker.holder != nullptr;
     passage = yields ? Passage::kGiveWay : Passage::kWait;
   }

@@ -12,8 +12,8 @@
 // what it has is revocable. A write that has something, and waits for a revocable pin, has that
 // pin's attempt asked to give it up, which it does if it is waiting too (coordinator.h).
 //
-// A joint attempt (joint_attempts.h) *keeps* the keys that it needs in its own group. That keeps out
-// pins and nothing else, and is only in memory.
+// A joint attempt (joint_attempts.h) *keeps* the keys that it needs in its own group. That keeps
+// out pins and nothing else, and is only in memory.
 #pragma once
 
 #include <absl/container/btree_map.h>

@@ -70,8 +70,10 @@ std::optional<std::string> Reservations::first_to_be_pinned(const Waiter& keeper
                                                             const KeyRange& keys) const {
   std::optional<std::string> first;
   for (const Reservation& other : reservations_) {
-    if (other.waiter.kind != Waiter::Kind::kPin || other.waiter.began_ms >= keeper.began_ms) continue;
-    const KeyRanges both = intersection_of(intersection_of({keys}, {other.within}), other.wanted.all);
+    if (other.waiter.kind != Waiter::Kind::kPin || other.waiter.began_ms >= keeper.began_ms)
+      continue;
+    const KeyRanges both =
+        intersection_of(intersection_of({keys}, {other.within}), other.wanted.all);
     if (!both.empty() && (!first || both.front().low < *first)) first = both.front().low;
   }
   return first;

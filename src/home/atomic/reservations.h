@@ -6,7 +6,8 @@
 // reserves no later key, so a wait for a reservation keeps to the order of the keys.
 //
 // Only the earliest few of the waiting writes have reservations, and each comes to be among those.
-// One that waits for an old pin reserves only that key, or a group that is down would stop the rest.
+// One that waits for an old pin reserves only that key, or a group that is down would stop the
+// rest.
 //
 // Reservations are only in the home's memory. They decide when a write runs, and never its result.
 #pragma once

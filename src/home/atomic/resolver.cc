@@ -224,7 +224,8 @@ void Resolver::ask_about_old_intents(Instant now) {
   std::map<uint64_t, std::pair<const pb::Pin*, std::string>> old;
   group.intents().visit_pins(
       "", "", group::Access::kWrite, [&](const pb::Pin& pin, uint64_t arrival) {
-        if (arrival > (pin.attempt().is_revocable() ? revocable_arrivals : sweeps_.front()) || asked_.contains(pin.intent()) ||
+        if (arrival > (pin.attempt().is_revocable() ? revocable_arrivals : sweeps_.front()) ||
+            asked_.contains(pin.intent()) ||
             group.owned_branches().find_served(pin.key()) == nullptr ||
             (!old.contains(pin.intent()) && kMostPerSweep.is_reached_by(old.size()))) {
           return;

@@ -94,6 +94,7 @@ class Resolver {
 };
 
 // How to end one of the intents of a commit.
-pb::Resolution resolution_of(const pb::CommitRecord& commit, const pb::CommitRecord::Intent& intent);
+pb::Resolution resolution_of(const pb::CommitRecord& commit,
+                             const pb::CommitRecord::Intent& intent);
 
 }  // namespace roamtree::home

@@ -63,7 +63,8 @@ std::optional<Preparer::Piece> Preparer::measure(const pb::Continuation& forecas
       tree::key_pages_away(nodes, branch, Position{forecast.key()}, settings_.slice_pages);
   if (!slice_end) return std::nullopt;
   const std::string_view bound = lower_high(*slice_end, forecast.forecast().bound());
-  if (forecast.forecast().rows_per_sample() != 0) return measure_samples(forecast, bound, most_rows);
+  if (forecast.forecast().rows_per_sample() != 0)
+    return measure_samples(forecast, bound, most_rows);
   Piece piece{.range = {forecast.key(), forecast.key()}};
   do {
     const tree::Node* leaf = tree::descend(nodes, branch, Position{piece.range.high});
