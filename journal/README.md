@@ -46,6 +46,8 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [retry-bounds](retry-bounds.md) | Bounding the results that a group keeps, and whom to refuse |
 | [copied-clients](copied-clients.md) | Clients that are forked, or cloned with their machine |
 | [travelling-operations](travelling-operations.md) | `claim`, `take` and `delete-range` as chains of ordinary writes |
+| [contended-purchases](contended-purchases.md) | Writes across groups wait in the order of their keys, and share their turns at a hot one |
+| [absent-keys](absent-keys.md) | `insert-any`, claims apart, and preparing keys that do not exist |
 | [several-keys-interfaces](several-keys-interfaces.md) | The new operations in the command, C and Python, and what each costs there |
 | [stream-of-changes](stream-of-changes.md) | Readers poll a stream that every replica derives |
 | [backups-of-one-instant](backups-of-one-instant.md) | A backup is sorted patches; the folder, and the standby |

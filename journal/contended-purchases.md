@@ -1,45 +1,76 @@
 # Purchases that share hot keys
 
-**Decision.** Writes across groups are to wait for keys in the order of the keys, in a queue at each, and never to start again.
-A home is to make one attempt for many requests: it fetches each far key once, and decides them all in one entry.
-[The model](../tools/model/contention.h) keeps every promise in six small scopes, and breaks one without any of ten rules.
-The servers do not do this yet, and nothing here has been measured on them.
+**Decision.** A write across groups tries its far keys at once, as before, but a try never waits. A key that is busy is left to a *joint attempt*.
+That waits for it in the order of the keys, fetches it once for all the home's writes that want it, and decides them in one turn.
+Tried pins are out of that order, so a rival that waits for one can have it given up. Nobody times out to begin again.
+Two hot accounts went from 75 transfers a second to 60,000, and a claim with a counter from 184 to 17,000.
+**The aims of 50,000 with one counter, and of twice the plain payments, are not met.** [What stands in the way](#what-stands-in-the-way) is below.
 
 ## The problem
 
-A claim that also counts its event's sales fell from thousands a second to 24 to 38, and 1,000 calls made up to 16,408 attempts. There are two causes.
+A claim that also counted its event's sales fell from thousands a second to a few hundred or less, and most calls failed. There were two causes.
 
-- A far key stays pinned from its intent until its resolution, which is three commits. So it serves one write in that time.
-- Rivals settle by wait-die. The later one gives way, pauses for 1 to 5 ms, and prepares all its parts again, while its timeout runs down.
+- A far key stayed pinned from its intent until its resolution, which is three commits. So it served one write in that time.
+- Rivals settled by wait-die. The later one gave way, paused for 1 to 5 ms, and prepared all its parts again, while its timeout ran down. One payment made 271 retries.
 
 ## Options
 
 | Option | Judgement |
 |---|---|
-| Queues in order, and nothing else | No work is repeated, but a key still serves one write in three commits |
-| Ship the decision to the hottest key's home | One hot key would be as fast as in one group. But the retry record belongs to the request's own key, which would have to be pinned, and a transfer has two hot keys. Not modelled |
-| Adds that commute, by escrow | `add` returns its exact sum, so this serves only sums that nobody reads. Not modelled |
-| Many requests share a pin, and each takes its other keys alone | One decision then waits for members that hold later keys than others still lack, which can close a cycle. Rejected by that argument |
-| One attempt for many requests, which takes all their keys in order | Modelled. A key serves a whole batch in three commits, and the batch shares its prepares and resolutions |
+| Queues in order, and nothing else | No work is repeated, but a key still serves one write in each turn. It is kept for what cannot be fetched |
+| Ship the decision to the hottest key's home | The retry record belongs to the request's own key, which would have to be pinned. A claim's run would be pinned too, and would stop every rival on its row. A transfer has two hot keys. Not built |
+| Adds that commute, by escrow | `add` returns its exact sum, so this serves only sums that nobody reads. Not built |
+| The key's home runs each home's steps in advance, as if all will commit | One member that fails makes the results of all later ones wrong. Not built |
+| One attempt for all of a turn's writes, which fetches all their keys in order | The first model. A group that is away, or one hold that ends, would hold up every member, and the cold keys would be taken while the hot one is pinned. A step may also name 16 MB of values that it does not return |
+| Each write gets its cold keys alone, and only contended keys are fetched together | Chosen. A write with no rival goes as before, and a member is ready before it joins, so it can join until the fetch is answered |
 
-With H homes that take turns at one key, and three commits of c seconds each, a rate of R needs batches of 3cR. That is 300 requests for 50,000 a second at 2 ms, and each waits for about 3cH.
-So shipping may still give the shorter wait for a single counter. Only a measurement can tell.
+The chosen one was first rejected, since members hold later keys than the joint attempt waits for, which can close a cycle. Making those pins revocable ends that.
+[The model](../tools/model/contention.h) keeps every promise with that rule, and waits for ever without it.
 
 ## What the model showed
 
-- **A home must hold its own keys too.** Otherwise opposite transfers each pin the other's account, and wait for ever. A hold is only in memory, and keeps out only pins, so a counter in the deciding group stays as fast as it is.
-- **The first tries may go out at once,** so that a write with no rival takes no longer than now. They must never wait. After a busy one, the attempt lets go of its later keys, and takes them in order.
+- **A home must keep its own keys too.** Otherwise opposite transfers each pin the other's account, and wait for ever. That is only in memory, and keeps out only pins.
 - **The order is that of the keys,** and not of their groups, so a move cannot upset it.
-- **"Open" must be said of an intent, and not of its attempt.** An attempt that lets a key go will ask for it again. If the abort is lost, and the sweep is told "open", the attempt waits for itself. Today a timeout ends that. An intent whose answer is still on its way must count as open.
-- **A resolution must carry the key's last value,** since that depends on which members passed.
-- **Each member meets its own retry record.** One whose deciding key has moved is left out of the decision, and sent on. Only the anchor's move ends the whole attempt.
-- **A queue is lost with its home,** so its waiters must learn of that and ask again.
+- **An attempt that asks for a key again can wait for its own pin,** if an abort is lost. So an attempt that gives up its pins ends, and the next has another ID.
+- **Each member meets its own retry record,** and one whose deciding key has moved is sent on.
 
-The scopes have three keys, up to three requests, four attempts and up to three faults or repeats, and 30,000 to 2.7 million states. One with a move, a failover, a duplicate and a repeat together did not end in 200 s.
+It does not have shared pins, claims, holds, marks or rescues, nor writes that wait without an attempt. The simulator has those.
 
-## Not yet modelled
+## Measurements
 
-- Shared pins, claims, holds that end during an attempt, marks and rescues. A decision is logged and applied in one step, and a move has no seal. [The older model](../tools/model/batches.h) has most of these, for one request an attempt.
-- A member that its caller gives up, and a write whose own group says no before anything is pinned.
-- A group that is away. One member's key there would hold up all the others, so the attempt must be able to drop that member.
-- Parts of several keys. An attempt that falls back takes one commit for each group of its later keys, which may be slow for a batch that touches many.
+Six servers on a core each, with their data in memory, no added delay, 24 groups, and the clients on two more cores. Each figure is one run of 3 or 4 s, on a machine whose other cores were full. The books balanced in every run of `buy`, and no answer was wrong.
+
+| A second | 0.8.0 | Now |
+|---|---|---|
+| `buy --transfers`, 500 buyers | 75, p99 3.7 s | 61,000 to 65,000, p99 20 ms |
+| `buy --counter`, 500 buyers | 184, p99 3.4 s | 17,300, p99 79 ms |
+| Either, with 2,000 buyers | Calls fail | 59,000 and 17,000 |
+| `payments --counter --counter-last`, 10,000 offered | 400 served | All, p50 52 ms |
+| The same, 20,000 offered | | 20,400, p50 192 ms; 6 calls failed |
+| `payments --counter`, 30,000 offered | 25,800, p50 251 ms | 28,400, p50 31 ms |
+| `payments`, 50,000 offered | p50 43 ms, 87 µs each | p50 30 ms, 83 µs each |
+
+## What failed
+
+| Mistake | What it did | Now |
+|---|---|---|
+| A member that was refused in time for its caller was kept under its request ID | The library takes a new ID after a refusal. So each retry began again, and found its own last pin busy: 15 attempts for each payment, and 2,800 of 6,000 served | It is kept under its nonce: 0.97 attempts |
+| A joint attempt was as old as its oldest member | Homes with a backlog took turn after turn, each for a few members: 10,000 to 15,000 of 20,000 served | It is as old as itself: 20,400 |
+| The sweep asked about every tried pin after 50 to 100 ms | In a long queue that is a query for each payment, again and again. Its own gain was not measured | After 16 answers of "open" it leaves those pins for a second |
+| A write was taken to fail if the group's rows said so now | An earlier write in the log could make it pass, and it then lost a commit, and its hold | No guess is made about a key that is seen to be changing |
+| A part's new holds were reported as it had dated them | They begin with the decision, some milliseconds later | The decision restates them |
+
+A fetch may follow a resolution in the log without waiting for it, and neither waits for a batch. Those gains were not measured apart.
+
+## What stands in the way
+
+- **A turn is two commits, and the members' own work.** It took 4 ms, and about 25 µs for each member, since the members are logged and applied while the key is pinned. So one key serves at most about 40,000 a second, and the wait soars well before that.
+- **The wait is half a round of all the groups that want the key.** That was 24 turns here, and would be 48 on twelve servers. Logging the queue in advance would spare each turn one commit.
+- **With the counter first, its home coordinates every write,** and that one server is full near 30,000.
+- **A plain payment's profile is flat.** Comparing and copying bytes, searching nodes, finding branches and reading steps each take 2 to 6%. Parts share entries and packets already, but each is still a request of its own, and bundling those is not built.
+
+## What it costs
+
+- A step that makes a hold on a contended key takes a turn of its own, since only the key's group can date it. A semaphore whose holds last 40 ms, asked 200 times a second from another group, fell behind in the simulator.
+- A fetched pin holds no change. So if the key's group is lost between a decision and its resolution, an orphan's copy lacks the members' changes.
+- While pins wait in a queue, one whose home has died can stay for a second, and not for a tenth.

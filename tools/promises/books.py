@@ -83,6 +83,27 @@ def unbalanced(calls: list[Line]) -> Iterator[Finding]:
             yield "G1 G60", f"an unknown write took effect after its client's read: {read}"
 
 
+def misadmitted(folder: Path) -> Iterator[Finding]:
+    """Each claim apart has as many seats as slots: those that it was told of, or none."""
+    lines = [line for path in folder.glob("*.admissions") for line in lines_of(path)]
+    if (rows := next((line["rows"] for line in lines if "rows" in line), None)) is None:
+        return
+    keys_of, tries_of = collections.defaultdict(list), collections.defaultdict(list)
+    for key, value in rows:
+        keys_of[value].append(key)
+    for line in lines:
+        if "value" in line:
+            tries_of[line["value"]].append(line)
+    for value, tries in tries_of.items():
+        keys, outcomes = keys_of[value], collections.Counter(one["outcome"] for one in tries)
+        seats = sum("floor/" in key for key in keys)
+        may_have_run = outcomes["sent"] > outcomes["refused"] and not outcomes["no"]
+        is_whole = not keys or (may_have_run and len(keys) == 2 * seats == 2 * tries[0]["count"])
+        is_as_told = all(sorted(one["keys"]) == keys for one in tries if one["outcome"] == "done")
+        if not is_whole or not is_as_told or outcomes["bad_input"]:
+            yield "G1 G54 G56", f"a claim apart left {keys}, after {tries}"
+
+
 def unavailable(calls: list[Line], faults: list[Line]) -> Iterator[Finding]:
     """After the last fault no key may stay pinned, so every call with time enough succeeds."""
     for call in calls:
@@ -149,6 +170,7 @@ def judge(folder: Path, checker: str, falsehood: str | None) -> bool:
         falsify(calls, falsehood)
     faults = lines_of(folder / "faults.jsonl")
     findings = [*unbalanced(calls), *unavailable(calls, faults), *out_of_order(calls, checker)]
+    findings += misadmitted(folder)
     counts = collections.Counter(f"{call['op']} {call['outcome']}" for call in calls)
     print("sales:", json.dumps(dict(sorted(counts.items()))))
     for promises, evidence in findings[:20]:

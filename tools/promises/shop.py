@@ -32,6 +32,10 @@ FAILURES = {
 serials = itertools.count()
 
 
+def word_for(error: roamtree.Error) -> str:
+    return next(word for kind, word in FAILURES.items() if isinstance(error, kind))
+
+
 def ttl_of(line: Line) -> float | None:
     return line["ttl_ms"] / 1000 if "ttl_ms" in line else None
 
@@ -106,7 +110,7 @@ def attempt(client: roamtree.Client, call: Line, timeout: float, **options: Any)
     try:
         line |= {"outcome": "done"} | answer(client, call, timeout=timeout, **options)
     except roamtree.Error as error:
-        line["outcome"] = next(word for kind, word in FAILURES.items() if isinstance(error, kind))
+        line["outcome"] = word_for(error)
         if entry := getattr(error, "entry", None):
             line |= found(entry.value)
         if isinstance(error, roamtree.StepFailed):
@@ -202,8 +206,32 @@ class Sale:
                 any(attempt(client, {"op": "get", "key": key}, 3) for _ in range(8))
             time.sleep(0.04)
 
+    def admit(self) -> None:
+        """Claims keys apart, within a limit. roamtree-check knows neither, so these have their own record."""
+        first, second, third, _ = (place.replace("~shop", "~gate") for place in self.places)
+        floors = [roamtree.Span(place + "floor/", 1, SEATS, width=2) for place in (first, second)]
+        for _ in range(CALLS_EACH // 2):
+            count, name = random.randint(1, 3), request_id()
+            limit = roamtree.Span(f"{third}cart{random.randrange(4)}/", 1, 6, width=1)
+            line: Line = {"value": str(name), "count": count}
+            timeout = short_deadline() if random.random() < 0.3 else 3
+            for _ in range(random.choice([1, 2, 8])):
+                append(NAME + ".admissions", json.dumps(line | {"outcome": "sent"}) + "\n")
+                try:
+                    won = random.choice(self.clients).claim(
+                        floors, count, str(name), apart=True, request_id=name, timeout=timeout,
+                        steps=[roamtree.steps.insert_any(limit, count, str(name))],
+                    )
+                    slots: Any = won.results[0]
+                    found = {"outcome": "done", "keys": [key.decode() for key in won.keys + slots]}
+                except roamtree.Error as error:
+                    found = {"outcome": word_for(error)}
+                append(NAME + ".admissions", json.dumps(line | found) + "\n")
+                timeout = 3
+            time.sleep(0.04)
+
     def run(self) -> None:
-        jobs: list[Callable[[], None]] = [self.buy] * BUYERS + [self.give_up_writes]
+        jobs: list[Callable[[], None]] = [self.buy] * BUYERS + [self.admit] * 2 + [self.give_up_writes]
         threads = [threading.Thread(target=job) for job in jobs]
         for thread in threads:
             thread.start()
@@ -229,6 +257,8 @@ def main() -> None:
     clients = [roamtree.Client(), roamtree.Client(policy="route")]
     if NAME == "final":
         attempt(clients[0], {"op": "scan", "from": "k", "to": "l", "final": True}, 30)
+        rows = [row for row in text_of(clients[0].scan("k", "l", timeout=30)) if "~gate" in row[0]]
+        append("final.admissions", json.dumps({"rows": rows}) + "\n")
         return
     wait_for_level_4(clients[0])
     while True:

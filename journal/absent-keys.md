@@ -1,0 +1,28 @@
+# Choosing among absent keys: `insert-any`, claims apart, and prepared spans
+
+**Decision.** The library sends an `insert-any` as one step for each key of its span, so every step still has one key.
+If a cut divides the span, the parts are asked in the order of their keys, and each is told how many keys are still wanted.
+A claim apart notes in its place the absent keys that it finds. One visit inserts them if it found them all, and otherwise the caller does, in one `atomic`.
+`prepare --spans` sends up to 256 samples of the keys, and homes divide those as they would rows.
+None of this has been measured for speed.
+
+## The problem
+
+A counter cannot limit holds, since nothing lowers it when one ends. With six keys for each buyer, a scan and an insert, 4,275 holds cost a tester 3,863 retries.
+A claim said *sold out* for two tickets of standing room with 500 free, and `prepare` did nothing for an unsold event.
+
+## Options
+
+| For | Option | Judgement |
+|---|---|---|
+| `insert-any` | One step with a range | Routing, pins, fences, prefixes and resolutions all go by a step's one key, and each would need a second case |
+| | The library scans, and retries | That is what the tester did |
+| | A step for each key | Chosen. Only the evaluation knows of it. The cost is that each key counts toward the 1,000 steps and the 1 MiB, and that all are pinned |
+| Claims apart | A claim for each key | Not all or none |
+| | Always an `atomic` by the caller | Rivals would all choose the same keys |
+| | Only when the keys lie in several visits | Chosen. If one of them has been taken, the search goes back to the first |
+| Spans | A piece for each span | A hall's 4,096 rows would be 4,096 moves |
+| | Samples | Chosen. A cut may fall inside a row, where claims are slower |
+
+A salvage cannot tell which keys an `insert-any` chose if one of them is lost, so it names them all as doubtful.
+`roamtree-check` does not know these operations yet. Stories and `tools/promises` judge them by their own books.
