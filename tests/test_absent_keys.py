@@ -13,9 +13,10 @@ def test_insert_any_prints_its_keys_or_its_number(cluster, key):
     assert cluster("count", "--from", key, "--to", key + "~").stdout == "2\n"
 
 
-@pytest.mark.parametrize("words, named", [("000\t256\t1", "256"), ("1\t6\t0", "COUNT"), ("1\t10\t1", "widths")])
+@pytest.mark.parametrize("words, named", [(("000", "256", "1"), "256"), (("1", "6", "0"), "COUNT"),
+                                          (("1", "10", "1"), "widths")])
 def test_insert_any_past_a_limit_is_bad_input(cluster, key, words, named):
-    result = cluster("atomic", "-", stdin=f"insert-any\t{key}\t{words}\tx\n", expect=BAD_INPUT)
+    result = cluster("atomic", "-", stdin="\t".join(["insert-any", key, *words, "x\n"]), expect=BAD_INPUT)
     assert_one_sentence(result, named)
 
 
