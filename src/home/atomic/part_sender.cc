@@ -32,7 +32,6 @@ void PartSender::ask_for_far_keys(Attempt& attempt) {
     return home_.serves(key) ? UINT64_MAX : raw(home_.requests.likely_group_of(key));
   };
   if (has_candidates && walk::divides_a_series(steps, place_of)) {
-    RT_REACHED("atomic: a series of candidates was divided");
     go_at_least(Way::kFarKeysInOrder, attempt);
   }
   if (attempt.lessons.way != Way::kWaitDie && !joints_.choose_fetched_keys(attempt)) {
