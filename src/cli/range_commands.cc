@@ -6,6 +6,7 @@
 #include "cli/records.h"
 #include "cli/row_text.h"
 #include "cli/span_file.h"
+#include "cli/terminal.h"
 #include "cli/write_outcome.h"
 
 namespace roamtree::cli {
