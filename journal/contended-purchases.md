@@ -49,6 +49,18 @@ Six servers on a core each, with their data in memory, no added delay, 24 groups
 | The same, 20,000 offered | | 20,400, p50 192 ms; 6 calls failed |
 | `payments --counter`, 30,000 offered | 25,800, p50 251 ms | 28,400, p50 31 ms |
 | `payments`, 50,000 offered | p50 43 ms, 87 µs each | p50 30 ms, 83 µs each |
+| `checkout`, 300,000 offered, which is an overload; three runs of 6 s | 264,000, 197,000 and 203,000 | 216,000, 154,000 and 175,000 |
+
+In the last two of those rounds, the commit before this work served 167,000 and 191,000. So about half of that loss is this work's. Its cause has not been found; the trial of a write's own steps is one suspect.
+
+Twelve servers, which had to share the same six cores, and so say little about speed:
+
+| A second | 0.8.0 | Now |
+|---|---|---|
+| `buy --transfers`, 500 buyers | 133 | 60,700 |
+| `buy --counter`, 500 buyers | 209 | 10,700 |
+| `payments --counter --counter-last`, 10,000 offered | | 9,400, p50 263 ms; 33 calls failed |
+| `payments`, 30,000 offered | p50 7 ms, 183 µs each | p50 11 ms, 196 µs each |
 
 ## What failed
 

@@ -22,6 +22,7 @@ const Bound kMostMembers{"members of a joint attempt", 2000, /*least=*/1};
 // A member whose own keys have been pinned so often wants them all.
 constexpr int kMostSetbacks = 2;
 
+constexpr Duration kRest = 1ms;
 constexpr Duration kContendedFor = 200ms;
 // A fetch that is refused after waiting is sent again, and keeps its place by its age.
 constexpr uint32_t kFetchTimeoutMs = 600;
@@ -171,9 +172,11 @@ std::vector<JointAttempt*> JointAttempts::take_keys(Instant now) {
     const auto member = members_.find(id);
     return member == members_.end() || member->second.joint != 0 || place(id, member->second);
   };
-  const auto unseen = line_.begin() + static_cast<ptrdiff_t>(passed_over_);
-  line_.erase(std::remove_if(unseen, line_.end(), is_placed), line_.end());
-  passed_over_ = line_.size();
+  if (now >= line_rests_until_) {
+    const auto unseen = line_.begin() + static_cast<ptrdiff_t>(passed_over_);
+    line_.erase(std::remove_if(unseen, line_.end(), is_placed), line_.end());
+    passed_over_ = line_.size();
+  }
 
   std::vector<JointAttempt*> ready;
   for (auto next = joints_.begin(); next != joints_.end();) {
@@ -191,7 +194,7 @@ std::vector<JointAttempt*> JointAttempts::take_keys(Instant now) {
 }
 
 Instant JointAttempts::next_due(Instant now) const {
-  Instant due = passed_over_ < line_.size() ? now : kNever;
+  Instant due = passed_over_ < line_.size() ? std::max(now, line_rests_until_) : kNever;
   for (const auto& [id, joint] : joints_) {
     if (joint.state == State::kReady) due = std::min(due, joint.give_up_at);
   }
@@ -343,7 +346,9 @@ void JointAttempts::take_answer(uint64_t id, const std::string& steps, Instant a
   if (result.intent() != 0 && result.left_steps().empty()) {
     return take_rows(joint, steps, asked_at, reply, result);
   }
-  if (result.intent() == 0 && reply.contended_key().empty()) {
+  const bool has_waited =
+      reply.status() == pb::Reply::UNAVAILABLE && !reply.contended_key().empty();
+  if (result.intent() == 0 && !has_waited) {
     return give_up_on(joint, first_key, reply);
   }
   joint.next_key = first_key;
@@ -418,6 +423,8 @@ void JointAttempts::finish_logging(JointAttempt& joint) {
 void JointAttempts::return_members(JointAttempt& joint) {
   const std::vector<uint64_t> members = members_of(joint);
   for (const uint64_t member : members) members_.at(member).joint = 0;
+  // With no key to fetch, the next would take no time, and might be no more able to decide them.
+  if (!members.empty() && joint.intents.empty()) line_rests_until_ = home_.clock.now() + kRest;
   line_.insert(line_.begin(), members.begin(), members.end());
   passed_over_ = 0;
 }

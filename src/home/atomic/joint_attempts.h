@@ -147,6 +147,7 @@ class JointAttempts {
   // The members that have no joint attempt, the oldest first. The first `passed_over_` fit none.
   std::vector<uint64_t> line_;
   size_t passed_over_ = 0;
+  Instant line_rests_until_{};
 };
 
 }  // namespace roamtree::home
