@@ -3,7 +3,7 @@
 **Decision.** A write of several steps is an ordinary write to its first key, with the steps packed in its value. If other groups have some of its keys, the first key's home
 leaves an intent in each, and then logs the write with a decision: one entry, which also holds the retry record. No abort is ever logged. An attempt lives in one home's
 memory for one term, and commits only at the epoch that its key had when it began. Intents are pins in a table of their own, in memory, which moves with the keys.
-[`coordinator.h`](../src/home/atomic/coordinator.h) has the protocol and its invariants.
+[`coordinator.h`](../src/home/atomic/coordinator.h) has the protocol and its invariants. From feature level 10, rivals no longer settle as told here, but [wait in order](contended-purchases.md).
 
 ## The problem
 
