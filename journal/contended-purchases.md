@@ -11,7 +11,7 @@ Two hot accounts went from 75 transfers a second to 60,000, and a claim with a c
 A claim that also counted its event's sales fell from thousands a second to a few hundred or less, and most calls failed. There were two causes.
 
 - A far key stayed pinned from its intent until its resolution, which is three commits. So it served one write in that time.
-- Rivals settled by wait-die. The later one gave way, paused for 1 to 5 ms, and prepared all its parts again, while its timeout ran down. One payment made 271 retries.
+- Rivals settled by wait-die. The later one gave way, paused for 1 to 5 ms, and prepared all its parts again, while its timeout ran down. There were 271 retries for each payment that was served.
 
 ## Options
 
@@ -38,7 +38,7 @@ It does not have shared pins, claims, holds, marks or rescues, nor writes that w
 
 ## Measurements
 
-Six servers on a core each, with their data in memory, no added delay, 24 groups, and the clients on two more cores. Each figure is one run of 3 or 4 s, on a machine whose other cores were full. The books balanced in every run of `buy`, and no answer was wrong.
+Six servers on a core each, with their data in memory, no added delay, 24 groups, and the clients on two more cores. Each figure is one run of 3 or 4 s, on a machine whose other cores were full. The books balanced in every run of `buy` that ended, and no answer was wrong.
 
 | A second | 0.8.0 | Now |
 |---|---|---|
