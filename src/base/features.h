@@ -31,7 +31,7 @@ inline constexpr FeatureLevel kFirstFeatureLevel{0};
 inline constexpr FeatureLevel kOldestFeatureLevel{7};
 inline constexpr char kOldestRelease[] = "0.8.0";
 // The newest that this program knows.
-inline constexpr FeatureLevel kNewestFeatureLevel{9};
+inline constexpr FeatureLevel kNewestFeatureLevel{10};
 
 // The format number for files that programs below `level` must refuse. A program refuses any format
 // number above its own.
@@ -149,6 +149,8 @@ inline constexpr FeatureLevel kForecasts{6};
 
 // A large store keeps its nodes' fingerprints on disk (store/fingerprint_table.h).
 inline constexpr FeatureLevel kSavedFingerprints{6};
+// Node stores are page files, and not LMDB's (store/pages/page_file.h).
+inline constexpr FeatureLevel kPageFiles{10};
 // The files that hold room for the log are not empty (store/direct_log_files.h).
 inline constexpr FeatureLevel kPaddedRoomFiles{8};
 

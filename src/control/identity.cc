@@ -68,6 +68,7 @@ std::optional<pb::Directory> Identity::load() {
   } else if (identity && identity->has_directory()) {
     claimed_ = true;
     may_lack_spare_ = identity->format() < format_for(kSpareIdentity);
+    note_stored(identity->format());
     restore(*identity);
     log_(*identity);
     return std::move(*identity->mutable_directory());
@@ -131,8 +132,13 @@ void Identity::write(pb::Identity identity, std::function<void()> saved) {
   identity.set_format(format_);
   identity.set_address(address_);
   if (identity.has_directory()) log_(identity);
-  waiting_ = Write{serialize(identity), std::move(saved)};
+  waiting_ = Write{serialize(identity), format_, std::move(saved)};
   write_next();
+}
+
+// Only a format that is on the disk keeps older programs off it.
+void Identity::note_stored(uint32_t format) {
+  if (format >= format_for(kPageFiles)) disk_.use_page_files();
 }
 
 void Identity::tick() { write_next(); }
@@ -163,6 +169,7 @@ void Identity::write_next() {
       return;
     }
     writing_ = is_writing_first_spare_ = false;
+    note_stored(write.format);
     if (write.saved) write.saved();
     write_next();
   };

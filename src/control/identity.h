@@ -71,12 +71,14 @@ class Identity {
  private:
   struct Write {
     std::string bytes;
+    uint32_t format = 0;
     std::function<void()> saved;
   };
 
   void note_draining(const pb::Directory& directory);
   void write(pb::Identity identity, std::function<void()> saved);
   void write_next();
+  void note_stored(uint32_t format);
 
   store::Disk& disk_;
   const std::string address_;

@@ -5,7 +5,9 @@
 #include <atomic>
 #include <cstddef>
 #include <memory>
+#include <span>
 #include <utility>
+#include <vector>
 
 namespace roamtree::store {
 
@@ -53,10 +55,41 @@ class Allowance {
   std::atomic<size_t> used_bytes_ = 0;
 };
 
-// As in DirectorySettings. Either may be null.
+// The entries of one page of a store's table, kept in memory while an allowance has room. Any
+// thread may fill it, but only the first does.
+template <typename Entry>
+class KeptVector {
+ public:
+  explicit KeptVector(std::shared_ptr<Allowance> allowance) : share_(std::move(allowance)) {}
+
+  // Null if there are none.
+  const std::vector<Entry>* get() const { return is_filled_ ? &entries_ : nullptr; }
+  // Does nothing if the allowance has no room.
+  void offer(std::span<const Entry> entries) {
+    // Most pages are nearly full, and the allocator rounds those up.
+    constexpr size_t kChargedBytes = 4096;
+    if (is_claimed_.exchange(true)) return;
+    if (!share_.grow_to(kChargedBytes)) {
+      is_claimed_ = false;
+      return;
+    }
+    entries_.assign(entries.begin(), entries.end());
+    is_filled_ = true;
+  }
+
+ private:
+  std::atomic<bool> is_claimed_ = false;
+  std::atomic<bool> is_filled_ = false;
+  std::vector<Entry> entries_;
+  Allowance::Share share_;
+};
+
+// The first two are as in DirectorySettings. Any may be null.
 struct Allowances {
   std::shared_ptr<Allowance> fingerprints;
   std::shared_ptr<Allowance> buffers;
+  // This one has no bound. It counts what page files cannot do without: their maps.
+  std::shared_ptr<Allowance> maps;
 };
 
 }  // namespace roamtree::store

@@ -17,6 +17,8 @@ inline constexpr uint16_t kFormatVersion = 2;
 // The record of a node store that saves its fingerprints has this version instead. So a program
 // that does not know of those stops, and does not take them for damage.
 inline constexpr uint16_t kVersionWithFingerprints = 3;
+// That of a page file's meta (store/pages/version.h).
+inline constexpr uint16_t kVersionOfPageFiles = 4;
 
 // The error for `what`, which is in a later format than this program reads.
 Status newer_format(std::string_view what, uint16_t version, uint16_t newest = kFormatVersion);

@@ -109,7 +109,7 @@ bool CopyDecoder::add_item(NodeId id, std::string_view bytes, Changes& changes) 
     return true;
   }
   tree::NodeRef node = tree::Node::parse(bytes);
-  if (!node || id <= last_) return false;
+  if (!node || node->id() != id || id <= last_) return false;
   last_ = id;
   Fingerprint::of(id, bytes).add_to(received_);
   changes.written.emplace_back(id, std::move(node));

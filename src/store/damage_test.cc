@@ -9,6 +9,7 @@
 
 #include "store/crash_guard.h"
 #include "store/file.h"
+#include "store/pages/version.h"
 #include "store/test_disks.h"
 
 namespace roamtree::store {
@@ -20,11 +21,10 @@ using testing::EndsWith;
 constexpr size_t kPageBytes = 4096;
 
 // A store with a history, so that its file holds old versions of nodes, a free list, and a branch.
-// The parameter says whether it saves its fingerprints.
-class Damage : public testing::TestWithParam<bool> {
+class Damage : public testing::TestWithParam<Format> {
  protected:
   Damage() {
-    if (GetParam()) rig.disk->save_fingerprints();
+    rig.use(GetParam());
     rig.open(store);
     for (uint64_t id = 1; id <= 60; ++id) ids.push_back(NodeId{id});
     for (uint64_t version = 1; version <= 5; ++version) {
@@ -86,7 +86,7 @@ class Damage : public testing::TestWithParam<bool> {
     const Result<Checkpoint> opened = open_as(bytes);
     if (!opened.ok()) return is_damage(opened.status);
     EXPECT_EQ(opened.value, last);
-    EXPECT_TRUE(GetParam() || store->was_read_whole_at_open());
+    EXPECT_TRUE(GetParam() != Format::kLmdb || store->was_read_whole_at_open());
     if (!store->was_read_whole_at_open() && notices_in_scrubbing()) {
       // The replica serves until the scrub gets that far, and no read may give wrong bytes.
       EXPECT_TRUE(open_as(bytes).ok());
@@ -121,7 +121,16 @@ class Damage : public testing::TestWithParam<bool> {
   std::string earlier;
 };
 
-INSTANTIATE_TEST_SUITE_P(SavesFingerprints, Damage, testing::Bool());
+const auto kAllFormats =
+    testing::Values(Format::kPages, Format::kLmdb, Format::kLmdbWithFingerprints);
+INSTANTIATE_TEST_SUITE_P(Store, Damage, kAllFormats);
+
+// LMDB believes its own pages, so a commit must first audit all that it may reach.
+using LmdbDamage = Damage;
+INSTANTIATE_TEST_SUITE_P(Store, LmdbDamage,
+                         testing::Values(Format::kLmdb, Format::kLmdbWithFingerprints));
+using PageDamage = Damage;
+INSTANTIATE_TEST_SUITE_P(Store, PageDamage, testing::Values(Format::kPages));
 
 TEST_P(Damage, EveryBitOfTheMetaPages) {
   constexpr size_t kMetaBytes = 152;
@@ -135,7 +144,7 @@ TEST_P(Damage, EveryBitOfTheMetaPages) {
 }
 
 TEST_P(Damage, BitsAtTheEdgesOfEveryPage) {
-  // That is where LMDB keeps its own structure.
+  // That is where either format keeps its own structure.
   Random random(1);
   int noticed = 0;
   for (size_t page = 2 * kPageBytes; page < good.size(); page += kPageBytes) {
@@ -184,7 +193,7 @@ TEST_P(Damage, AnOpenStoreThatLosesPages) {
 }
 
 // With nothing read first, so that it is LMDB's writing that would meet the damage.
-TEST_P(Damage, BitsThatFlipUnderAnOpenStoreCostAtMostThatStore) {
+TEST_P(LmdbDamage, BitsThatFlipUnderAnOpenStoreCostAtMostThatStore) {
   constexpr size_t kHeaderBytes = 24;
   Random random(1);
   const Changes shrinking{.freed = {ids.begin(), ids.end() - 1}};
@@ -208,7 +217,7 @@ TEST_P(Damage, BitsThatFlipUnderAnOpenStoreCostAtMostThatStore) {
 }
 
 // Two nodes fill a leaf of LMDB's, so its tree has three levels, and erasures merge pages at each.
-TEST_P(Damage, ACheckpointUsesNoPageThatWasNotAudited) {
+TEST_P(LmdbDamage, ACheckpointUsesNoPageThatWasNotAudited) {
   Changes filling;
   Changes shrinking;
   for (uint64_t id = 100; id < 800; ++id) {
@@ -226,6 +235,59 @@ TEST_P(Damage, ACheckpointUsesNoPageThatWasNotAudited) {
     ASSERT_THAT(status.sentence, AnyOf("", EndsWith("not sound."))) << "Byte " << at;
   }
   EXPECT_GT(spared, 20);
+}
+
+// Each commit replaces a few nodes, and fills the file so that it must clean. So it meets the
+// damage in the table, in the meta pages and in what it copies, or else must leave it for the
+// scrub.
+TEST_P(PageDamage, ACheckpointNeitherSpreadsNorHidesABitThatFlipsUnderIt) {
+  constexpr uint64_t kFillers = 200;
+  std::vector<Changes> commits(6);
+  for (uint64_t number = 0; number < commits.size(); ++number) {
+    for (uint64_t id = 100; id < 100 + kFillers; id += number + 1) {
+      commits[number].written.emplace_back(NodeId{id}, make_node(id, number));
+    }
+  }
+  Random random(1);
+  int noticed_by_commits = 0;
+  for (size_t trial = 0; trial < 600; ++trial) {
+    const size_t at = random.below(good.size());
+    SCOPED_TRACE(at);
+    ASSERT_TRUE(open_as(good).ok());
+    overwrite(file, flipped(at, static_cast<int>(random.below(8))));
+    const auto fails = [&](const Changes& next) {
+      const Status status = rig.checkpoint(*store, next).status;
+      return !status.ok() && is_damage(status);
+    };
+    if (std::ranges::any_of(commits, fails)) {
+      ++noticed_by_commits;
+      continue;
+    }
+    ASSERT_TRUE(rig.open(store).ok());
+    if (!notices_in_scrubbing()) {
+      ASSERT_FALSE(notices_in_reading());
+    }
+  }
+  EXPECT_GT(noticed_by_commits, 20);
+}
+
+TEST_P(PageDamage, NoFlipInAMetaOrInANodeGoesUnnoticedByAStart) {
+  std::vector<size_t> places;
+  for (size_t at = 0; at < pages::Meta::encoded_bytes(); ++at) {
+    places.insert(places.end(), {at, kPageBytes + at});
+  }
+  for (const tree::NodeRef& node : nodes) {
+    const size_t at = good.rfind(node->bytes());
+    places.insert(places.end(), {at - pages::kItemHeaderBytes, at - 1, at, at + node->size() - 1});
+  }
+  for (const size_t at : places) ASSERT_TRUE(notices_at_open(flipped(at, at % 8))) << at;
+}
+
+TEST_P(PageDamage, AMetaPageInTheOthersPlaceIsDamage) {
+  for (const size_t to : {size_t{0}, kPageBytes}) {
+    const size_t from = kPageBytes - to;
+    EXPECT_TRUE(notices_at_open(std::string(good).replace(to, kPageBytes, good, from, kPageBytes)));
+  }
 }
 
 TEST_P(Damage, ACrashInsideACheckpointCostsOneStore) {
@@ -247,12 +309,12 @@ TEST(CrashGuardDeathTest, AFaultOutsideItStillEndsTheProcess) {
   EXPECT_DEATH(raise(SIGSEGV), "");
 }
 
-class ReadingAtOnce : public testing::TestWithParam<bool> {};
-INSTANTIATE_TEST_SUITE_P(SavesFingerprints, ReadingAtOnce, testing::Bool());
+class ReadingAtOnce : public testing::TestWithParam<Format> {};
+INSTANTIATE_TEST_SUITE_P(Store, ReadingAtOnce, kAllFormats);
 
 TEST_P(ReadingAtOnce, GivesANodeOnlyIfThePageCacheHoldsWhatWasLastWritten) {
   RealTestDisk rig({.least_bytes_to_save_fingerprints = 0});
-  if (GetParam()) rig.disk->save_fingerprints();
+  rig.use(GetParam());
   const Path path = rig.path / "nodes/1.lmdb";
   std::unique_ptr<NodeStore> store;
   rig.open(store);

@@ -91,6 +91,7 @@ class Directory final : public Disk {
 
   void keep_spare_records() override { stores_.keep_spare_records(); }
   void save_fingerprints() override { stores_.save_fingerprints(); }
+  void use_page_files() override { stores_.use_page_files(); }
   size_t kept_fingerprint_bytes() const override { return stores_.kept_fingerprint_bytes(); }
 
   Quarantine& quarantine() override { return quarantine_; }

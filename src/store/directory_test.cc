@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 
@@ -28,23 +27,8 @@ Changes all_nodes(uint64_t count, uint64_t version, size_t bytes = 3000) {
   return changes;
 }
 
-// Stands in for a full disk: no file may pass this size.
-class FileSizeLimit {
- public:
-  explicit FileSizeLimit(rlim_t bytes) : handler_(std::signal(SIGXFSZ, SIG_IGN)) {
-    getrlimit(RLIMIT_FSIZE, &before_);
-    const rlimit limit{bytes, before_.rlim_max};
-    setrlimit(RLIMIT_FSIZE, &limit);
-  }
-  ~FileSizeLimit() {
-    setrlimit(RLIMIT_FSIZE, &before_);
-    std::signal(SIGXFSZ, handler_);
-  }
-
- private:
-  sighandler_t handler_;
-  rlimit before_{};
-};
+class Stores : public testing::TestWithParam<Format> {};
+INSTANTIATE_TEST_SUITE_P(Directory, Stores, testing::Values(Format::kPages, Format::kLmdb));
 
 TEST(Directory, BelongsToOneServerAtATime) {
   RealTestDisk rig;
@@ -54,9 +38,10 @@ TEST(Directory, BelongsToOneServerAtATime) {
   EXPECT_TRUE(open_directory(rig.path, rig.poster()).ok());
 }
 
-class LostDirectory : public testing::Test {
+class LostDirectory : public testing::TestWithParam<Format> {
  protected:
   LostDirectory() {
+    rig.use(GetParam());
     rig.path /= "in/a/folder";
     rig.restart();
     rig.await<Status>([&](auto done) { rig.disk->save_identity("cluster", done); });
@@ -68,8 +53,9 @@ class LostDirectory : public testing::Test {
   const Path outermost = rig.path;
   std::unique_ptr<NodeStore> store;
 };
+INSTANTIATE_TEST_SUITE_P(Directory, LostDirectory, testing::Values(Format::kPages, Format::kLmdb));
 
-TEST_F(LostDirectory, IsPutBackWithItsParentsBeforeItsFilesAreClosed) {
+TEST_P(LostDirectory, IsPutBackWithItsParentsBeforeItsFilesAreClosed) {
   std::filesystem::remove_all(outermost);
   store.reset();
   rig.restart();
@@ -77,13 +63,13 @@ TEST_F(LostDirectory, IsPutBackWithItsParentsBeforeItsFilesAreClosed) {
   EXPECT_EQ(rig.open(store).value.node_count, 3);
 }
 
-TEST_F(LostDirectory, IsLockedAgain) {
+TEST_P(LostDirectory, IsLockedAgain) {
   std::filesystem::remove_all(rig.path);
   EXPECT_TRUE(rig.checkpoint(*store, all_nodes(3, 2)).ok());
   EXPECT_FALSE(open_directory(rig.path, rig.poster()).ok());
 }
 
-TEST_F(LostDirectory, IsNotTakenFromAnotherServer) {
+TEST_P(LostDirectory, IsNotTakenFromAnotherServer) {
   std::filesystem::remove_all(rig.path);
   Result<std::unique_ptr<Disk>> other = open_directory(rig.path, rig.poster());
   EXPECT_EQ(rig.checkpoint(*store, all_nodes(3, 2)).status.code, Status::kNoRoom);
@@ -93,7 +79,7 @@ TEST_F(LostDirectory, IsNotTakenFromAnotherServer) {
 }
 
 // Whoever has renamed it may start the server on it under its new name.
-TEST_F(LostDirectory, IsAwaitedIfItWasOnlyRenamed) {
+TEST_P(LostDirectory, IsAwaitedIfItWasOnlyRenamed) {
   std::filesystem::rename(rig.path, outermost / "moved");
   EXPECT_EQ(rig.checkpoint(*store, all_nodes(3, 2)).status.code, Status::kNoRoom);
   std::filesystem::rename(outermost / "moved", rig.path);
@@ -197,9 +183,11 @@ TEST(Directory, SetsLogFilesAsideWithoutReplacingAny) {
   EXPECT_EQ(contents_of(rig.path / "orphans/1.segment"), "second");
 }
 
-TEST(Directory, LeavesNoDraftsBehind) {
+TEST_P(Stores, LeavesNoDraftsBehind) {
   RealTestDisk rig;
+  rig.use(GetParam());
   std::ofstream(rig.path / "nodes/5.draft") << "half a store";
+  std::ofstream(rig.path / "nodes/6.conversion") << "half a store";
   std::ofstream(rig.path / "nodes/7.scratch") << "an old node";
   rig.restart();
   std::unique_ptr<NodeStore> store;
@@ -209,8 +197,9 @@ TEST(Directory, LeavesNoDraftsBehind) {
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator(rig.path / "nodes"), {}), 1);
 }
 
-TEST(Directory, AFullDiskAcknowledgesNothingAndLosesNothing) {
+TEST_P(Stores, AFullDiskAcknowledgesNothingAndLosesNothing) {
   RealTestDisk rig;
+  rig.use(GetParam());
   std::unique_ptr<NodeStore> store;
   rig.open(store);
   const Checkpoint before = rig.checkpoint(*store, all_nodes(10, 1)).value;
@@ -231,9 +220,10 @@ TEST(Directory, AFullDiskAcknowledgesNothingAndLosesNothing) {
 }
 
 // The file system has room all along, as it has when another program filled it only for a moment.
-TEST(Directory, AWriteThatIsCutShortWaitsForRoom) {
+TEST_P(Stores, AWriteThatIsCutShortWaitsForRoom) {
   for (const size_t node_bytes : {3000, 12'000}) {
     RealTestDisk rig;
+    rig.use(GetParam());
     std::unique_ptr<NodeStore> store;
     rig.open(store);
     const Changes changes = all_nodes(300, 1, node_bytes);
@@ -247,8 +237,9 @@ TEST(Directory, AWriteThatIsCutShortWaitsForRoom) {
   }
 }
 
-TEST(Directory, ADeletedStoreIsPutBackBeforeACheckpointCountsAndBeforeItIsClosed) {
+TEST_P(Stores, ADeletedStoreIsPutBackBeforeACheckpointCountsAndBeforeItIsClosed) {
   RealTestDisk rig;
+  rig.use(GetParam());
   std::unique_ptr<NodeStore> store;
   rig.open(store);
   rig.checkpoint(*store, all_nodes(20, 1));
@@ -273,8 +264,9 @@ TEST(Directory, ADeletedIdentityIsPutBackBeforeAWriteCounts) {
   EXPECT_EQ(rig.disk->load_identity().value, "cluster");
 }
 
-TEST(Directory, ACopyWhoseDraftIsDeletedIsOnlyAbandoned) {
+TEST_P(Stores, ACopyWhoseDraftIsDeletedIsOnlyAbandoned) {
   RealTestDisk rig;
+  rig.use(GetParam());
   std::unique_ptr<NodeStore> store;
   rig.open(store);
   const Checkpoint before = rig.checkpoint(*store, all_nodes(5, 1)).value;
@@ -314,8 +306,9 @@ uint64_t bytes_open_in(const std::filesystem::path& directory) {
   return bytes;
 }
 
-TEST(Directory, AStalledCopyKeepsEachNodeOnceAndStillFinishes) {
+TEST_P(Stores, AStalledCopyKeepsEachNodeOnceAndStillFinishes) {
   RealTestDisk rig;
+  rig.use(GetParam());
   std::unique_ptr<NodeStore> store;
   rig.open(store);
   const Checkpoint copied = rig.checkpoint(*store, all_nodes(100, 1)).value;
@@ -348,8 +341,9 @@ TEST(Directory, ASpoolGivesBackWhatHasBeenReadAndAFullOneCostsOnlyItsCopy) {
   EXPECT_TRUE(rig.checkpoint(*store, all_nodes(1, 1)).ok());
 }
 
-TEST(Directory, ACopyThatRunsOutOfRoomIsOnlyAbandoned) {
+TEST_P(Stores, ACopyThatRunsOutOfRoomIsOnlyAbandoned) {
   RealTestDisk rig;
+  rig.use(GetParam());
   std::unique_ptr<NodeStore> source;
   std::unique_ptr<NodeStore> target;
   rig.open(source, kTopGroup);
@@ -370,8 +364,9 @@ TEST(Directory, ACopyThatRunsOutOfRoomIsOnlyAbandoned) {
   EXPECT_TRUE(rig.checkpoint(*target, all_nodes(1, 1)).ok());
 }
 
-TEST(Directory, AStoreGivesTheRoomOfDeletedNodesBack) {
+TEST_P(Stores, AStoreGivesTheRoomOfDeletedNodesBack) {
   RealTestDisk rig;
+  rig.use(GetParam());
   std::unique_ptr<NodeStore> store;
   rig.open(store);
   rig.checkpoint(*store, all_nodes(5000, 1));
@@ -395,8 +390,9 @@ TEST(Directory, AStoreGivesTheRoomOfDeletedNodesBack) {
   EXPECT_EQ(rig.open(store).value, refilled);
 }
 
-TEST(Directory, AFullNodeTakesOnePage) {
+TEST_P(Stores, AFullNodeTakesOnePage) {
   RealTestDisk rig;
+  rig.use(GetParam());
   std::unique_ptr<NodeStore> store;
   rig.open(store);
   const size_t overhead = make_node(1, 1, 4000)->bytes().size() - 4000;
@@ -421,8 +417,9 @@ TEST(Directory, AFullNodeTakesOnePage) {
   }
 }
 
-TEST(Directory, AKillAtAnyMomentLosesNothingAndDamagesNothing) {
+TEST_P(Stores, AKillAtAnyMomentLosesNothingAndDamagesNothing) {
   RealTestDisk rig;
+  rig.use(GetParam());
   Random random(1);
   uint64_t durable = 0;
   for (int life = 0; life < 30; ++life) {

@@ -116,7 +116,11 @@ class Disk {
   // From now on a large store saves its fingerprints, and so opens without reading its nodes
   // (store/fingerprint_table.h).
   virtual void save_fingerprints() {}
-  // The memory that the stores take for copies of the fingerprints that they have saved.
+  // From now on new stores are page files, and others become such when the disk has the room
+  // (store/conversion.h). Older programs take those for damage, so they must refuse this disk.
+  virtual void use_page_files() {}
+  // The memory that the stores take for their maps, and for copies of the fingerprints that they
+  // have saved.
   virtual size_t kept_fingerprint_bytes() const { return 0; }
 
   virtual Quarantine& quarantine() = 0;

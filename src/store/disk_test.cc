@@ -32,10 +32,12 @@ std::string long_blob() {
 class AnyDisk : public testing::TestWithParam<std::string> {
  protected:
   AnyDisk() {
-    if (GetParam() == "real") {
-      rig = std::make_unique<RealTestDisk>(DirectorySettings{.first_map_bytes = 2 << 20});
-    } else {
+    if (GetParam() == "simulated") {
       rig = std::make_unique<SimulatedTestDisk>();
+    } else {
+      auto real = std::make_unique<RealTestDisk>(DirectorySettings{.first_map_bytes = 2 << 20});
+      real->use(GetParam() == "pages" ? Format::kPages : Format::kLmdb);
+      rig = std::move(real);
     }
     EXPECT_TRUE(rig->open(store).ok());
   }
@@ -67,7 +69,7 @@ class AnyDisk : public testing::TestWithParam<std::string> {
   std::unique_ptr<NodeStore> store;
 };
 
-INSTANTIATE_TEST_SUITE_P(Store, AnyDisk, testing::Values("real", "simulated"),
+INSTANTIATE_TEST_SUITE_P(Store, AnyDisk, testing::Values("pages", "lmdb", "simulated"),
                          [](const auto& kind) { return kind.param; });
 
 TEST_P(AnyDisk, KeepsTheLastIdentity) {

@@ -41,13 +41,18 @@ Changes one_node(uint64_t version) {
   return {.written = {{NodeId{1}, make_node(1, version)}}, .blob = std::to_string(version)};
 }
 
+class FatalFailureInAStore : public testing::TestWithParam<Format> {};
+INSTANTIATE_TEST_SUITE_P(Store, FatalFailureInAStore,
+                         testing::Values(Format::kPages, Format::kLmdb));
+
 // A sync that finds no room has failed like any other.
-TEST(FatalFailure, OfANodeStoreIsFinal) {
+TEST_P(FatalFailureInAStore, IsFinal) {
   for (const auto& [next_error, error] :
        {std::pair(&next_sync_error, EIO), {&next_sync_error, ENOSPC}, {&next_write_error, EIO}}) {
     SCOPED_TRACE(testing::Message()
                  << (next_error == &next_sync_error ? "sync " : "write ") << error);
     RealTestDisk rig;
+    rig.use(GetParam());
     std::unique_ptr<NodeStore> store;
     ASSERT_TRUE(rig.open(store).ok());
     ASSERT_TRUE(rig.checkpoint(*store, one_node(1)).ok());
@@ -72,9 +77,10 @@ TEST(FatalFailure, OfANodeStoreIsFinal) {
   }
 }
 
-// A commit that writes one node calls pwrite for its meta page alone.
-TEST(FatalFailure, IsNoneIfAWriteIsOnlyInterrupted) {
+// LMDB's commit of one node calls pwrite for its meta page alone.
+TEST_P(FatalFailureInAStore, IsNoneIfAWriteIsOnlyInterrupted) {
   RealTestDisk rig;
+  rig.use(GetParam());
   std::unique_ptr<NodeStore> store;
   ASSERT_TRUE(rig.open(store).ok());
   ASSERT_TRUE(rig.checkpoint(*store, one_node(1)).ok());

@@ -3,16 +3,21 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <cerrno>
 #include <charconv>
+#include <chrono>
 #include <memory>
 #include <system_error>
+#include <thread>
 
 #include <fmt/format.h>
+
+#include "store/workers.h"
 
 namespace roamtree::store {
 namespace {
@@ -91,6 +96,12 @@ Status File::read(uint64_t offset, size_t size, std::string& bytes) const {
   return read_into(bytes.data(), offset, size, size);
 }
 
+bool File::read_if_cached(uint64_t offset, std::span<char> bytes) const {
+  const iovec into{bytes.data(), bytes.size()};
+  return ::preadv2(descriptor_, &into, 1, static_cast<off_t>(offset), RWF_NOWAIT) ==
+         std::ssize(bytes);
+}
+
 Status File::read_aligned(uint64_t offset, size_t size, std::string& bytes) const {
   struct alignas(kBlockBytes) Block {
     char bytes[kBlockBytes];
@@ -158,6 +169,34 @@ Status File::truncate(uint64_t size) const {
 
 Status File::sync() const {
   return ::fsync(descriptor_) == 0 ? Status{} : disk_failure("sync", path_, errno);
+}
+
+Status File::sync_data() const {
+  return ::fdatasync(descriptor_) == 0 ? Status{} : disk_failure("sync", path_, errno);
+}
+
+Status File::write_out(uint64_t offset, uint64_t size) const {
+  return store::write_out(descriptor_, offset, size) ? Status{}
+                                                     : disk_failure("sync", path_, errno);
+}
+
+bool write_out(int descriptor, uint64_t offset, uint64_t size) {
+  // So work that can wait has the disk for a quarter of the time. On a slow disk it has more.
+  constexpr int kRestPerStep = 3;
+  constexpr std::chrono::nanoseconds kLongestRest = std::chrono::milliseconds(6);
+  constexpr unsigned kWriteAndWait =
+      SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+  const auto began = std::chrono::steady_clock::now();
+  // Some sandboxes have no such call. The kernel reports a lost write only once, so the sync would
+  // not.
+  if (::sync_file_range(descriptor, static_cast<off_t>(offset), static_cast<off_t>(size),
+                        kWriteAndWait) != 0) {
+    return errno == ENOSYS || errno == EPERM;
+  }
+  if (!work_can_wait()) return true;
+  const std::chrono::nanoseconds took = std::chrono::steady_clock::now() - began;
+  std::this_thread::sleep_for(std::min(kRestPerStep * took, kLongestRest));
+  return true;
 }
 
 Status File::settle() const {

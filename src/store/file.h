@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <set>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -37,6 +38,9 @@ class File {
   ~File();
 
   int descriptor() const { return descriptor_; }
+  // Its name in errors, which for a draft is the one that it will have.
+  const Path& path() const { return path_; }
+  void name_in_errors(Path path) { path_ = std::move(path); }
   Result<uint64_t> size() const;
   // The size, for those who expect reads to fail. If the disk does not tell it, that counts as a
   // failed read of the first block, and gives zero.
@@ -46,7 +50,13 @@ class File {
 
   // Returns kDamaged if `size` bytes cannot be read.
   Status read(uint64_t offset, size_t size, std::string& bytes) const;
-  // The same for a file that was opened with O_DIRECT. `offset` is a multiple of kBlockBytes.
+  Status read_to(std::span<char> bytes, uint64_t offset) const {
+    return read_into(bytes.data(), offset, bytes.size(), bytes.size());
+  }
+  // Never waits, and so returns false unless all the bytes are in the page cache.
+  bool read_if_cached(uint64_t offset, std::span<char> bytes) const;
+  // Like the first, for a file that was opened with O_DIRECT. `offset` is a multiple of
+  // kBlockBytes.
   Status read_aligned(uint64_t offset, size_t size, std::string& bytes) const;
   // From now on, the offset of each block that the disk fails to read is added to `blocks`.
   void note_failed_reads_in(std::set<uint64_t>& blocks) { failed_reads_ = &blocks; }
@@ -59,6 +69,10 @@ class File {
   bool punch_hole(uint64_t offset, uint64_t size) const;
   Status truncate(uint64_t size) const;
   Status sync() const;
+  // The same, but without the file's times.
+  Status sync_data() const;
+  // As `store::write_out`. A failure is that of a sync.
+  Status write_out(uint64_t offset, uint64_t size) const;
   // Makes the file durable, and forgets the cached copy. A sync that failed in an earlier process
   // leaves pages there that look clean and never reached the disk.
   Status settle() const;
@@ -71,6 +85,11 @@ class File {
   Path path_;
   std::set<uint64_t>* failed_reads_ = nullptr;
 };
+
+// Sends written bytes to the disk and waits for that, so that a later sync does not fill the disk's
+// queue ahead of the log. If the work can wait (store/workers.h), it then rests: the longer, the
+// busier the disk. Returns false, with errno set, if a write was lost.
+bool write_out(int descriptor, uint64_t offset, uint64_t size);
 
 // A read is tried this often before its bytes count as unreadable.
 inline constexpr int kReadAttempts = 3;

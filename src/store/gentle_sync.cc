@@ -1,16 +1,14 @@
 #include "store/gentle_sync.h"
 
-#include <fcntl.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
-#include <chrono>
 #include <span>
-#include <thread>
 #include <utility>
 
+#include "store/file.h"
 #include "store/workers.h"
 
 namespace roamtree::store {
@@ -19,11 +17,6 @@ namespace {
 // The most that a log's write can find ahead of it from one store: a fraction of a millisecond.
 constexpr ssize_t kStepBytes = 256 << 10;
 constexpr size_t kWritesPerStep = 32;
-// So a commit that can wait has the disk for a quarter of the time. On a slow disk it has more.
-constexpr int kRestPerStep = 3;
-constexpr std::chrono::nanoseconds kLongestRest = std::chrono::milliseconds(6);
-constexpr unsigned kWriteAndWait =
-    SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
 
 thread_local GentleSync* current = nullptr;
 
@@ -46,18 +39,9 @@ void GentleSync::note_write(off_t offset, ssize_t bytes) {
 
 bool GentleSync::write_out(int file) {
   synced_file_ = file;
-  for (const Step& step : std::exchange(steps_, {})) {
-    const auto began = std::chrono::steady_clock::now();
-    // Some sandboxes have no such call. The kernel reports a lost write only once, so the sync
-    // would not.
-    if (::sync_file_range(file, step.begin, step.end - step.begin, kWriteAndWait) != 0) {
-      return errno == ENOSYS || errno == EPERM;
-    }
-    if (!work_can_wait()) continue;
-    const std::chrono::nanoseconds took = std::chrono::steady_clock::now() - began;
-    std::this_thread::sleep_for(std::min(kRestPerStep * took, kLongestRest));
-  }
-  return true;
+  return std::ranges::all_of(std::exchange(steps_, {}), [&](const Step& step) {
+    return store::write_out(file, step.begin, step.end - step.begin);
+  });
 }
 
 const void* GentleSync::choose_meta(const void* bytes, size_t size, off_t offset) {

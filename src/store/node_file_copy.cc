@@ -2,19 +2,19 @@
 
 namespace roamtree::store {
 
-NodeFile::Copy::Copy(std::shared_ptr<NodeFile> file, NodeId highest)
+NodeFile::PreservingCopy::PreservingCopy(std::shared_ptr<NodeFile> file, NodeId highest)
     : file_(std::move(file)),
       checkpoint_(file_->checkpoint_),
       highest_(highest),
       encoder_(checkpoint_),
       scratch_(file_->path_.parent_path()) {}
 
-void NodeFile::Copy::preserve(const Changes& changes) {
+void NodeFile::PreservingCopy::preserve(const Changes& changes) {
   for (const auto& [id, node] : changes.written) preserve(id);
   for (const NodeId id : changes.freed) preserve(id);
 }
 
-void NodeFile::Copy::preserve(NodeId id) {
+void NodeFile::PreservingCopy::preserve(NodeId id) {
   const std::lock_guard lock(mutex_);
   if (!failure_.ok() || id <= passed_ || id > highest_ || preserved_.contains(id)) return;
   const auto [status, nodes] = file_->read({&id, 1});
@@ -28,7 +28,7 @@ void NodeFile::Copy::preserve(NodeId id) {
 }
 
 // The transaction begins under `mutex_`, so all changes that it can see have been preserved.
-Result<Chunk> NodeFile::Copy::next(size_t bytes) {
+Result<Chunk> NodeFile::PreservingCopy::next(size_t bytes) {
   const std::lock_guard lock(mutex_);
   if (!failure_.ok()) return failure_;
   Result<Chunk> chunk = Chunk{};
@@ -50,7 +50,7 @@ Result<Chunk> NodeFile::Copy::next(size_t bytes) {
 }
 
 // Merges the file's nodes with the preserved ones, which take precedence.
-Result<NodeId> NodeFile::Copy::next_node(Transaction& transaction, std::string& bytes) {
+Result<NodeId> NodeFile::PreservingCopy::next_node(Transaction& transaction, std::string& bytes) {
   while (true) {
     NodeId stored = first_node_after(passed_, transaction, bytes);
     if (stored > highest_) stored = kNoNode;

@@ -20,13 +20,13 @@
 
 namespace roamtree::store {
 
-class NodeFile::Copy {
+class NodeFile::PreservingCopy final : public Copy {
  public:
   // Begins a copy of the file's present checkpoint, whose highest node ID is `highest`.
-  Copy(std::shared_ptr<NodeFile> file, NodeId highest);
+  PreservingCopy(std::shared_ptr<NodeFile> file, NodeId highest);
 
-  const Checkpoint& checkpoint() const { return checkpoint_; }
-  Result<Chunk> next(size_t bytes);
+  const Checkpoint& checkpoint() const override { return checkpoint_; }
+  Result<Chunk> next(size_t bytes) override;
   // Call it before the changes are written. If it fails, so does `next`; the commit goes on.
   void preserve(const Changes& changes);
 

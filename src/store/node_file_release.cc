@@ -48,6 +48,7 @@ uint64_t NodeFile::excess_bytes(bool is_short) const {
 }
 
 Status NodeFile::release_unused(bool is_short, bool with_spare_record) {
+  if (excess_bytes(is_short) == 0) return {};
   if (const std::lock_guard lock(mutex_); !failure_.ok()) return failure_;
   bool keeps_older_commit = true;
   if (!release_.next_page) {

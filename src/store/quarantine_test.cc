@@ -53,13 +53,15 @@ void give_pages_of(uint32_t page_bytes, const Path& path) {
 class DamagedFileTest : public testing::Test {
  protected:
   explicit DamagedFileTest(const std::string& parent = "/dev/shm/",
-                           uint32_t page_bytes = kPageBytes, bool saves_fingerprints = false)
+                           uint32_t page_bytes = kPageBytes, Format format = Format::kLmdb)
       : rig({.least_bytes_to_save_fingerprints = 0},
             std::filesystem::exists(parent) ? parent : testing::TempDir()) {
-    rig.open(store);
-    store.reset();
-    give_pages_of(page_bytes, file);
-    if (saves_fingerprints) rig.disk->save_fingerprints();
+    if (format != Format::kPages) {
+      rig.open(store);
+      store.reset();
+      give_pages_of(page_bytes, file);
+    }
+    rig.use(format);
     rig.open(store);
     for (uint64_t version = 1; version <= 4; ++version) {
       Changes changes{.blob = "blob " + std::to_string(version)};
@@ -109,13 +111,15 @@ class DamagedFileTest : public testing::Test {
   std::string good;
 };
 
-class EitherFileTest : public DamagedFileTest, public testing::WithParamInterface<bool> {
+class EitherFileTest : public DamagedFileTest, public testing::WithParamInterface<Format> {
  protected:
   EitherFileTest() : DamagedFileTest("/dev/shm/", kPageBytes, GetParam()) {}
 };
-INSTANTIATE_TEST_SUITE_P(SavesFingerprints, EitherFileTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Store, EitherFileTest,
+                         testing::Values(Format::kPages, Format::kLmdb,
+                                         Format::kLmdbWithFingerprints));
 
-TEST_F(DamagedFileTest, TheQuarantineKeepsAStoreUntilItIsRemoved) {
+TEST_P(EitherFileTest, TheQuarantineKeepsAStoreUntilItIsRemoved) {
   set_aside();
   rig.restart();
   EXPECT_THAT(quarantine().list().value, ElementsAre(kId));
@@ -223,7 +227,7 @@ TEST_F(DamagedFileTest, ACopyThatIsBeingWrittenToOrphansIsNotListed) {
   EXPECT_THAT(quarantine().list_orphans().value, IsEmpty());
 }
 
-TEST_F(DamagedFileTest, WhatIsReadOfAStoreCanBeWrittenAsAnother) {
+TEST_P(EitherFileTest, WhatIsReadOfAStoreCanBeWrittenAsAnother) {
   set_aside();
   const auto rewrite = [&] {
     const std::unique_ptr<DamagedStore> damaged = quarantine().open(kId);
@@ -257,7 +261,7 @@ TEST_P(EitherFileTest, ALostPageCostsOnlyTheNodesThatLieInIt) {
     EXPECT_LE(count_lost(*damaged),
               std::max<size_t>(std::ranges::count_if(nodes, lies_in_page), 1));
   }
-  EXPECT_EQ(fallbacks, 1);
+  EXPECT_EQ(fallbacks, GetParam() == Format::kPages ? 0 : 1);
 }
 
 TEST_P(EitherFileTest, LosingBothMetaPagesCostsNothing) {
@@ -286,8 +290,8 @@ TEST_P(EitherFileTest, LosingBothMetaPagesAndANodeCostsThatNode) {
   const std::unique_ptr<DamagedStore> damaged = quarantine().open(kId);
   EXPECT_TRUE(damaged->checkpoint == last);
   EXPECT_EQ(count_lost(*damaged), 1);
-  // Nothing is left that could confirm the guess.
-  EXPECT_TRUE(damaged->may_hold_old_nodes);
+  // Nothing is left that could confirm LMDB's guess. A page file has its chain of checksums.
+  EXPECT_EQ(damaged->may_hold_old_nodes, GetParam() != Format::kPages);
 }
 
 // The file was made on a machine whose pages have the size that the parameter gives.
@@ -347,10 +351,11 @@ TEST_P(EitherFileTest, AnOldPageNeverPassesAnOldNodeOffAsSound) {
       count_lost(*damaged);
     }
   }
-  EXPECT_GT(warnings, 0);
+  // A page file knows each node's checksum, and so has nothing to warn of.
+  EXPECT_EQ(warnings > 0, GetParam() != Format::kPages);
 }
 
-class SpareRecordTest : public DamagedFileTest {
+class SpareRecordTest : public EitherFileTest {
  protected:
   // The record has several pieces.
   SpareRecordTest() {
@@ -359,8 +364,11 @@ class SpareRecordTest : public DamagedFileTest {
     good = contents_of(file);
   }
 };
+INSTANTIATE_TEST_SUITE_P(Store, SpareRecordTest, testing::Values(Format::kPages, Format::kLmdb));
+using LmdbSpareRecordTest = SpareRecordTest;
+INSTANTIATE_TEST_SUITE_P(Store, LmdbSpareRecordTest, testing::Values(Format::kLmdb));
 
-TEST_F(SpareRecordTest, ABadBitInTheRecordCostsNoCheckpoint) {
+TEST_P(SpareRecordTest, ABadBitInTheRecordCostsNoCheckpoint) {
   set_aside();
   int copies = 0;
   for (size_t at = 0; (at = good.find("blob 5", at + 1)) != std::string::npos; ++copies) {
@@ -372,7 +380,7 @@ TEST_F(SpareRecordTest, ABadBitInTheRecordCostsNoCheckpoint) {
   EXPECT_EQ(copies, 2);
 }
 
-TEST_F(SpareRecordTest, TheNodesOfACheckpointOutlastBothCopiesOfItsRecord) {
+TEST_P(SpareRecordTest, TheNodesOfACheckpointOutlastBothCopiesOfItsRecord) {
   const Checkpoint before = last;
   nodes[NodeId{1}] = make_node(1, 9);
   rig.checkpoint(*store, {.written = {*nodes.begin()}, .blob = "later"});
@@ -389,7 +397,7 @@ TEST_F(SpareRecordTest, TheNodesOfACheckpointOutlastBothCopiesOfItsRecord) {
   }
 }
 
-TEST_F(SpareRecordTest, NoLostPageCostsTheCheckpoint) {
+TEST_P(SpareRecordTest, NoLostPageCostsTheCheckpoint) {
   set_aside();
   for (size_t at = 0; at < good.size(); at += kPageBytes) {
     SCOPED_TRACE(at / kPageBytes);
@@ -401,7 +409,7 @@ TEST_F(SpareRecordTest, NoLostPageCostsTheCheckpoint) {
   }
 }
 
-TEST_F(SpareRecordTest, AnOldPageOfTheIndexDoesNotBringAnOldRecordBack) {
+TEST_P(LmdbSpareRecordTest, AnOldPageOfTheIndexDoesNotBringAnOldRecordBack) {
   const auto page_of = [&](const std::string& bytes, const std::string& blob) {
     size_t page = 0;
     for (size_t at = 0; (at = bytes.find(blob, at + 1)) != std::string::npos;) {
@@ -424,7 +432,7 @@ TEST_F(SpareRecordTest, AnOldPageOfTheIndexDoesNotBringAnOldRecordBack) {
   EXPECT_EQ(count_lost(*damaged), 0);
 }
 
-TEST_F(SpareRecordTest, DamageToEitherCopyIsFoundByAScrubAndByAStart) {
+TEST_P(SpareRecordTest, DamageToEitherCopyIsFoundByAScrubAndByAStart) {
   ASSERT_EQ(rig.open(store).value, last);
   for (size_t at = 0; (at = good.find("blob 5", at + 1)) != std::string::npos;) {
     store.reset();
@@ -440,7 +448,7 @@ TEST_F(SpareRecordTest, DamageToEitherCopyIsFoundByAScrubAndByAStart) {
   }
 }
 
-TEST_P(EitherFileTest, ABadByteInLmdbsOwnStructureNeverGivesAnOldNode) {
+TEST_P(EitherFileTest, ABadByteInAFilesOwnStructureNeverGivesAnOldNode) {
   set_aside();
   Random random(1);
   std::vector<size_t> pages;
@@ -495,9 +503,9 @@ TEST_P(EitherFileTest, CheckpointsBetweenItsStepsNeverAlarmAScrub) {
   }
 }
 
-class FileOnDiskTest : public DamagedFileTest {
+class FileOnDiskTest : public DamagedFileTest, public testing::WithParamInterface<Format> {
  protected:
-  FileOnDiskTest() : DamagedFileTest(testing::TempDir()) {}
+  FileOnDiskTest() : DamagedFileTest(testing::TempDir(), kPageBytes, GetParam()) {}
 
   size_t cached_pages() const {
     const File opened = File::open(file, O_RDONLY).value;
@@ -508,8 +516,9 @@ class FileOnDiskTest : public DamagedFileTest {
     return std::ranges::count_if(resident, [](unsigned char page) { return (page & 1) != 0; });
   }
 };
+INSTANTIATE_TEST_SUITE_P(Store, FileOnDiskTest, testing::Values(Format::kPages, Format::kLmdb));
 
-TEST_F(FileOnDiskTest, AScrubBringsNothingIntoThePageCache) {
+TEST_P(FileOnDiskTest, AScrubBringsNothingIntoThePageCache) {
   // Only pages that LMDB has not mapped can be dropped.
   ASSERT_TRUE(rig.open(store).ok());
   File::open(file, O_RDONLY).value.settle();

@@ -2,9 +2,12 @@
 // calls.
 #pragma once
 
+#include <sys/resource.h>
 #include <unistd.h>
 
+#include <array>
 #include <condition_variable>
+#include <csignal>
 #include <deque>
 #include <fstream>
 #include <mutex>
@@ -36,6 +39,24 @@ inline void overwrite(const std::filesystem::path& path, std::string_view bytes)
   std::fstream(path, std::ios::in | std::ios::out) << bytes;
   std::filesystem::resize_file(path, bytes.size());
 }
+
+// Stands in for a full disk: no file may pass this size.
+class FileSizeLimit {
+ public:
+  explicit FileSizeLimit(rlim_t bytes) : handler_(std::signal(SIGXFSZ, SIG_IGN)) {
+    getrlimit(RLIMIT_FSIZE, &before_);
+    const rlimit limit{bytes, before_.rlim_max};
+    setrlimit(RLIMIT_FSIZE, &limit);
+  }
+  ~FileSizeLimit() {
+    setrlimit(RLIMIT_FSIZE, &before_);
+    std::signal(SIGXFSZ, handler_);
+  }
+
+ private:
+  sighandler_t handler_;
+  rlimit before_{};
+};
 
 class TestDisk {
  public:
@@ -103,6 +124,18 @@ class SimulatedTestDisk final : public TestDisk {
   TaskQueue tasks;
 };
 
+// What a real disk's node stores are. An LMDB file is the format below feature level 10.
+enum class Format { kLmdb, kLmdbWithFingerprints, kPages };
+
+inline void PrintTo(Format format, std::ostream* out) {  // NOLINT(readability-identifier-naming)
+  *out << std::array{"Lmdb", "LmdbWithFingerprints", "Pages"}.at(raw(format));
+}
+
+inline void use_format(Format format, Disk& disk) {
+  if (format == Format::kLmdbWithFingerprints) disk.save_fingerprints();
+  if (format == Format::kPages) disk.use_page_files();
+}
+
 class RealTestDisk final : public TestDisk {
  public:
   explicit RealTestDisk(const DirectorySettings& initial = {},
@@ -123,7 +156,11 @@ class RealTestDisk final : public TestDisk {
     auto opened = open_directory(path, poster(), settings);
     RT_CHECK(opened.ok());
     disk = std::move(opened.value);
+    use_format(format_, *disk);
   }
+
+  // For this disk, and after each restart.
+  void use(Format format) { use_format(format_ = format, *disk); }
 
   void step() override {
     std::unique_lock lock(mutex_);
@@ -146,6 +183,7 @@ class RealTestDisk final : public TestDisk {
   std::filesystem::path path;
 
  private:
+  Format format_ = Format::kLmdb;
   std::mutex mutex_;
   std::condition_variable posted_;
   std::deque<Task> tasks_;

@@ -9,6 +9,7 @@
 #include "store/crash/recorder.h"
 #include "store/crash/workload.h"
 #include "store/log_block.h"
+#include "store/pages/version.h"
 
 namespace roamtree::store {
 namespace {
@@ -56,8 +57,10 @@ void write_a_little(Workload& server) {
   server.save_identity();
 }
 
-class CrashTest : public testing::Test {
+class Crashes : public testing::Test {
  protected:
+  explicit Crashes(Format format) : format_(format) {}
+
   // Starts on what was there at a moment, as after a kill, and returns every moment that follows.
   std::vector<Moment> record(const Moment& from, void (*work)(Workload&)) {
     std::vector<Moment> moments;
@@ -70,7 +73,8 @@ class CrashTest : public testing::Test {
         },
         ignores_sync);
     {
-      Workload server(rig_, promises, [&](auto change) { recorder.between_steps(change); });
+      Workload server(rig_, format_, promises,
+                      [&](auto change) { recorder.between_steps(change); });
       server.start(root_ / kDataDirectory);
       work(server);
     }
@@ -85,7 +89,9 @@ class CrashTest : public testing::Test {
     Moment after = cut_power(moment, survival);
     std::filesystem::remove_all(root_);
     after.image.write_to(root_);
-    Workload(rig_, after.promises, [](auto change) { change(); }).start(root_ / kDataDirectory);
+    Workload(rig_, format_, after.promises, [](auto change) {
+      change();
+    }).start(root_ / kDataDirectory);
   }
 
   void check_every_step(const std::vector<Moment>& moments,
@@ -101,22 +107,39 @@ class CrashTest : public testing::Test {
  private:
   RealTestDisk rig_{{}, std::filesystem::exists("/dev/shm") ? "/dev/shm/" : testing::TempDir()};
   const Path root_ = rig_.path / "disk";
+  const Format format_;
 };
 
-TEST_F(CrashTest, APowerCutAtAnyStepLosesNothingThatWasAcknowledged) {
+class CrashTest : public Crashes, public testing::WithParamInterface<Format> {
+ protected:
+  CrashTest() : Crashes(GetParam()) {}
+};
+INSTANTIATE_TEST_SUITE_P(Crash, CrashTest, testing::Values(Format::kPages, Format::kLmdb));
+
+class CrashInPages : public Crashes {
+ protected:
+  CrashInPages() : Crashes(Format::kPages) {}
+};
+
+class CrashInLmdb : public Crashes {
+ protected:
+  CrashInLmdb() : Crashes(Format::kLmdb) {}
+};
+
+TEST_P(CrashTest, APowerCutAtAnyStepLosesNothingThatWasAcknowledged) {
   const std::vector<Moment> moments = record({}, use_everything);
   check_every_step(moments, {kNothing, kNamesAlone, kSectorsAlone, kHalf, kHalf, kNearlyAll});
 }
 
 // A killed process leaves unsynced changes behind, and the next one sees them as if they were safe.
-TEST_F(CrashTest, WhatIsFoundAfterAKillAtAnyStepSurvivesAPowerCut) {
+TEST_P(CrashTest, WhatIsFoundAfterAKillAtAnyStepSurvivesAPowerCut) {
   for (const Moment& killed : record({}, use_everything)) {
     check_power_cut(record(killed, only_start).back(), kNothing);
     check_power_cut(record(killed, write_a_little).back(), kNothing);
   }
 }
 
-TEST_F(CrashTest, WhatIsWrittenAfterAPowerCutAtAnyStepSurvivesAnother) {
+TEST_P(CrashTest, WhatIsWrittenAfterAPowerCutAtAnyStepSurvivesAnother) {
   for (const Moment& moment : record({}, use_everything)) {
     const std::vector<Moment> later = record(cut_power(moment, kNearlyAll), write_a_little);
     check_power_cut(later.back(), kNothing);
@@ -125,7 +148,7 @@ TEST_F(CrashTest, WhatIsWrittenAfterAPowerCutAtAnyStepSurvivesAnother) {
 }
 
 // The next batch goes to the same place, and its padding alone could make the torn block whole.
-TEST_F(CrashTest, ATornBlockThatWasDroppedStaysGone) {
+TEST_P(CrashTest, ATornBlockThatWasDroppedStaysGone) {
   Moment moment = record({}, [](Workload& server) {
                     for (int batch = 0; batch < 2; ++batch) server.append(100);
                   }).back();
@@ -156,7 +179,7 @@ TEST_F(CrashTest, ATornBlockThatWasDroppedStaysGone) {
   check_power_cut(moment, kNothing);
 }
 
-TEST_F(CrashTest, WhatWasCutOffBeyondAHoleInTheLogStaysGone) {
+TEST_P(CrashTest, WhatWasCutOffBeyondAHoleInTheLogStaysGone) {
   Moment rotted = record({}, [](Workload& server) {
                     for (int batch = 0; batch < 12; ++batch) server.append(100);
                   }).back();
@@ -174,7 +197,7 @@ TEST_F(CrashTest, WhatWasCutOffBeyondAHoleInTheLogStaysGone) {
 }
 
 // Names survive all together or not at all, since a move between directories is taken to be atomic.
-TEST_F(CrashTest, AStoreThatIsBeingQuarantinedIsNeverLost) {
+TEST_P(CrashTest, AStoreThatIsBeingQuarantinedIsNeverLost) {
   const std::vector<Moment> moments = record({}, [](Workload& server) {
     server.create_store(kOne);
     server.checkpoint(kOne);
@@ -185,7 +208,7 @@ TEST_F(CrashTest, AStoreThatIsBeingQuarantinedIsNeverLost) {
   for (const Moment& killed : moments) check_every_step(record(killed, only_start), {kNothing});
 }
 
-TEST_F(CrashTest, NorIsItPartedFromItsNoteOnTheWayToOrphans) {
+TEST_P(CrashTest, NorIsItPartedFromItsNoteOnTheWayToOrphans) {
   const std::vector<Moment> moments = record({}, [](Workload& server) {
     server.create_store(kOne);
     server.checkpoint(kOne);
@@ -196,17 +219,53 @@ TEST_F(CrashTest, NorIsItPartedFromItsNoteOnTheWayToOrphans) {
   for (const Moment& killed : moments) check_every_step(record(killed, only_start), {kNothing});
 }
 
+// A page file then fills several segments, cleans them, and writes over them.
+TEST_F(CrashInPages, NeitherCleaningNorGivingRoomBackLosesAnything) {
+  const std::vector<Moment> moments = record({}, [](Workload& server) {
+    server.create_store(kOne);
+    for (int round = 0; round < 12; ++round) server.checkpoint_some_of_many(kOne);
+    server.tidy(kOne, Format::kPages, /*is_short=*/true);
+    server.checkpoint_some_of_many(kOne);
+  });
+  check_every_step(moments, {kNothing, kSectorsAlone, kHalf, kNearlyAll});
+}
+
+TEST_F(CrashInLmdb, AConversionLosesNothingAtAnyStep) {
+  const std::vector<Moment> moments = record({}, [](Workload& server) {
+    server.create_store(kOne);
+    server.checkpoint(kOne);
+    server.tidy(kOne, Format::kPages, /*is_short=*/false);
+    server.checkpoint(kOne);
+  });
+  const auto has_page_file = [](const DiskImage::Inode& inode) {
+    return !inode.is_directory() && pages::Meta::is_marked(*inode.bytes.front());
+  };
+  ASSERT_TRUE(std::ranges::any_of(moments.back().image.inodes, has_page_file));
+  check_every_step(moments, {kNothing, kNamesAlone, kSectorsAlone, kHalf, kHalf, kNearlyAll});
+  for (const Moment& killed : moments) {
+    check_power_cut(record(killed, write_a_little).back(), kNothing);
+  }
+}
+
 // The test itself: it must fail if the syncs of any one kind of file or directory do nothing.
-class MissingSync : public CrashTest, public testing::WithParamInterface<std::string> {};
+class MissingSync : public Crashes,
+                    public testing::WithParamInterface<std::tuple<Format, std::string>> {
+ protected:
+  MissingSync() : Crashes(std::get<Format>(GetParam())) {}
+};
 
 TEST_P(MissingSync, IsNoticed) {
-  ignores_sync = [](const Path& path) { return path.string().ends_with(GetParam()); };
+  ignores_sync = [](const Path& path) {
+    return path.string().ends_with(std::get<std::string>(GetParam()));
+  };
   EXPECT_THROW(check_every_step(record({}, use_everything), {kNothing}), BrokenPromise);
 }
 
 INSTANTIATE_TEST_SUITE_P(Crash, MissingSync,
-                         testing::Values("/disk", "/parent", "/data", "/log", "/nodes",
-                                         "/identity.draft", ".segment", "/1.draft", "/1.lmdb"));
+                         testing::Combine(testing::Values(Format::kPages, Format::kLmdb),
+                                          testing::Values("/disk", "/parent", "/data", "/log",
+                                                          "/nodes", "/identity.draft", ".segment",
+                                                          "/1.draft", "/1.lmdb")));
 
 }  // namespace
 }  // namespace roamtree::store

@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <iterator>
 #include <map>
 #include <set>
 #include <stdexcept>
@@ -46,8 +47,8 @@ class Workload {
   using Update = std::function<void(absl::FunctionRef<void()>)>;
 
   // `rig` lends its queue of callbacks.
-  Workload(RealTestDisk& rig, Promises& promises, Update update)
-      : rig_(rig), promises_(promises), update_(std::move(update)) {}
+  Workload(RealTestDisk& rig, Format format, Promises& promises, Update update)
+      : rig_(rig), format_(format), promises_(promises), update_(std::move(update)) {}
   ~Workload() {
     stores_.clear();
     log_.reset();
@@ -59,6 +60,7 @@ class Workload {
     auto opened = open_directory(directory, rig_.poster(), {.first_map_bytes = 96 << 10});
     require_ok(opened.status);
     rig_.disk = std::move(opened.value);
+    use_format(format_, *rig_.disk);
     const auto [status, identity] = rig_.disk->load_identity();
     require_ok(status);
     settle(promises_.identity, identity ? std::stoul(*identity) : Promises::kAbsent, "identity");
@@ -112,6 +114,19 @@ class Workload {
             [&] { return rig_.checkpoint(*stores_[group], changes).status; });
   }
 
+  // Replaces some of many large nodes, which the first such call writes. The blob lists the
+  // versions since then, from which each node's follows.
+  void checkpoint_some_of_many(GroupId group) {
+    const uint64_t version = new_version();
+    history_.insert(history_.begin(), version);
+    Changes changes{.blob = fmt::format("{} {}", fmt::join(history_, " "), kHistoryMark)};
+    for (auto& node : nodes_after(history_)) {
+      if (node.second->version() == version) changes.written.push_back(std::move(node));
+    }
+    replace(promises_.stores[group], version,
+            [&] { return rig_.checkpoint(*stores_[group], changes).status; });
+  }
+
   // The source moves on meanwhile.
   void copy_store(GroupId from, GroupId to) {
     std::unique_ptr<CopyReader> reader;
@@ -120,6 +135,17 @@ class Workload {
     const std::vector<std::string> chunks = rig_.read_chunks(*reader, 8000).value;
     replace(promises_.stores[to], version,
             [&] { return rig_.install(*stores_[to], chunks).status; });
+  }
+
+  // Has the store do all its background work, which changes nothing that is promised.
+  void tidy(GroupId group, Format format, bool is_short) {
+    use_format(format, *rig_.disk);
+    stores_[group]->release_unused(is_short);
+    // This follows it on the group's strand.
+    require_ok(rig_.await<Status>([&](auto done) {
+      rig_.disk->quarantine().run(
+          group, [] { return Status{}; }, done);
+    }));
   }
 
   void destroy_store(GroupId group) {
@@ -146,6 +172,8 @@ class Workload {
  private:
   // Enough that a store reopens its file to free LMDB's buffers.
   static constexpr uint64_t kMostNodes = 260;
+  static constexpr uint64_t kManyNodes = 100;
+  static constexpr std::string_view kHistoryMark = "are its history";
 
   static std::string record_of(uint64_t version, size_t bytes) {
     std::string record;
@@ -160,6 +188,20 @@ class Workload {
     const uint64_t count = version % 5 == 0 ? kMostNodes : 3 + version % 5;
     for (uint64_t id = 1; id <= count; ++id) {
       nodes.emplace_back(NodeId{id}, make_node(id, version, id <= 3 ? 3000 : 10));
+    }
+    return nodes;
+  }
+
+  // `history` has the latest version first.
+  static std::vector<std::pair<NodeId, tree::NodeRef>> nodes_after(
+      const std::vector<uint64_t>& history) {
+    std::vector<std::pair<NodeId, tree::NodeRef>> nodes;
+    for (uint64_t id = 1; id <= kManyNodes; ++id) {
+      const auto replaces_it = [&](uint64_t version) {
+        return version == history.back() || Random(version * kManyNodes + id).chance(0.25);
+      };
+      const uint64_t version = *std::ranges::find_if(history, replaces_it);
+      nodes.emplace_back(NodeId{id}, make_node(id, version, 7000));
     }
     return nodes;
   }
@@ -191,7 +233,10 @@ class Workload {
     require_ok(status);
     const uint64_t version =
         checkpoint.blob.empty() ? Promises::kEmptyStore : std::stoul(checkpoint.blob);
-    const auto expected = nodes_of(version);
+    std::istringstream blob(checkpoint.blob);
+    const auto expected = checkpoint.blob.ends_with(kHistoryMark)
+                              ? nodes_after({std::istream_iterator<uint64_t>(blob), {}})
+                              : nodes_of(version);
     require(checkpoint.node_count == expected.size(), "a store has the wrong number of nodes");
     std::vector<NodeId> ids;
     for (const auto& [id, node] : expected) ids.push_back(id);
@@ -239,10 +284,12 @@ class Workload {
   }
 
   RealTestDisk& rig_;
+  const Format format_;
   Promises& promises_;
   const Update update_;
   std::optional<Log> log_;
   LogPosition last_position_{};
+  std::vector<uint64_t> history_;
   std::map<GroupId, std::unique_ptr<NodeStore>> stores_;
 };
 
