@@ -119,13 +119,20 @@ ssize_t pread(int file, void* bytes, size_t size, off_t offset) {
   const auto is_bad = [&](const std::string& page) {
     return access((path + ".bad-" + page).c_str(), F_OK) == 0;
   };
-  if (path.ends_with(".lmdb") && (is_bad("all") || (is_direct && is_bad("past-the-cache")) ||
-                                  is_bad(std::to_string(offset / 4096)) ||
-                                  (is_bad("at-random") && arc4random_uniform(5) == 0))) {
-    errno = EIO;
-    return -1;
+  if (!path.ends_with(".lmdb")) return real(file, bytes, size, offset);
+  bool fails = is_bad("all") || (is_direct && is_bad("past-the-cache")) ||
+               (is_bad("at-random") && arc4random_uniform(5) == 0);
+  // As in the kernel, a read through the page cache gives what lies before a bad page.
+  constexpr off_t kPageBytes = 4096;
+  for (off_t page = offset / kPageBytes; !fails && page * kPageBytes < offset + off_t(size);
+       page++) {
+    if (!is_bad(std::to_string(page))) continue;
+    fails = is_direct || page == offset / kPageBytes;
+    size = page * kPageBytes - offset;
   }
-  return real(file, bytes, size, offset);
+  if (!fails) return real(file, bytes, size, offset);
+  errno = EIO;
+  return -1;
 }
 
 int fdatasync(int file) {

@@ -10,8 +10,8 @@ import subprocess
 import pytest
 from harness import DISK_FAILED, PATIENTLY, REFUSED, UNKNOWN, wait_until
 from load import under_load
+from store_files import PAGE, committed_entries, in_either_format, pages_of_large_nodes
 
-PAGE = 4096
 # For a second fault that must come before the first one's victim is demoted, however slow the test.
 NO_DEMOTION = {"--demote-after": 3600}
 
@@ -42,14 +42,6 @@ def flip_bit(file, offset):
         os.pwrite(stream.fileno(), bytes([byte ^ 1]), offset)
 
 
-def committed_entries(store):
-    """As LMDB's two meta pages count them. The file grows before a commit, so its size won't do."""
-    with store.open("rb") as file:
-        metas = file.read(2 * PAGE)
-    _, entries = max(struct.unpack_from("<120xQ16xQ", metas, page)[::-1] for page in (0, PAGE))
-    return entries
-
-
 def await_checkpoint(server):
     """Returns a node store that holds a good many nodes."""
     def large_stores():
@@ -60,12 +52,9 @@ def await_checkpoint(server):
 
 
 def rot_nodes(store):
-    """Flips a bit in every node that has a page to itself, and none in LMDB's own structure."""
-    overflow_flags = b"\x04\x00"
-    data = store.read_bytes()
-    for offset in range(0, len(data) - PAGE + 1, PAGE):
-        if data[offset + 10:offset + 12] == overflow_flags:
-            flip_bit(store, offset + 1000)
+    """Flips a bit in every node that has a page to itself, and none in the file's own structure."""
+    for offset in pages_of_large_nodes(store):
+        flip_bit(store, offset + 1000)
 
 
 def assert_waits(fleet, server, missing):
@@ -232,8 +221,9 @@ DAMAGE = {
 
 
 @pytest.mark.parametrize("damage", DAMAGE)
-def test_a_damaged_node_store(new_fleet, damage):
-    fleet = new_fleet()
+@in_either_format
+def test_a_damaged_node_store(new_fleet, damage, store_flags):
+    fleet = new_fleet(3, store_flags)
     with under_load(fleet):
         server = fleet.busiest()
         store = await_checkpoint(server)
@@ -246,8 +236,9 @@ def test_a_damaged_node_store(new_fleet, damage):
 
 
 @pytest.mark.sanitized
-def test_nodes_rot_under_a_running_server(new_fleet):
-    fleet = new_fleet(3, {"--cache-mib": 1})
+@in_either_format
+def test_nodes_rot_under_a_running_server(new_fleet, store_flags):
+    fleet = new_fleet(3, {"--cache-mib": 1, **store_flags})
     with under_load(fleet):
         server = fleet.busiest()
         store = await_checkpoint(server)
@@ -293,8 +284,9 @@ def test_a_slow_disk_is_relieved_of_its_groups(new_fleet):
         slow.set_dials()
 
 
-def test_a_checkpoint_whose_sync_fails(new_fleet):
-    fleet = new_fleet()
+@in_either_format
+def test_a_checkpoint_whose_sync_fails(new_fleet, store_flags):
+    fleet = new_fleet(3, store_flags)
     with under_load(fleet) as load:
         server = fleet.busiest()
         server.set_dials(store_error=errno.EIO)

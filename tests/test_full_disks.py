@@ -7,7 +7,8 @@ import pytest
 from harness import DONE, PATIENTLY, REFUSED, UNKNOWN, request_id, roamtree, wait_until
 from last_release import LAST_LEVEL
 from load import under_load
-from test_disk_faults import committed_entries, fill_up, mount_small_disk  # noqa: F401 (a fixture)
+from store_files import LMDB_FILES, committed_entries, is_page_file
+from test_disk_faults import fill_up, mount_small_disk  # noqa: F401 (a fixture)
 
 # About 2 GB.
 MORE_ROWS_THAN_FIT = 500_000
@@ -172,6 +173,37 @@ def test_a_damaged_store_is_rebuilt_in_the_room_that_it_had(mount_small_disk, ne
     fleet.await_health()
     fleet("verify", *PATIENTLY)
     fleet.assert_none_has_ended(fleet.servers)
+
+
+def test_a_store_keeps_its_format_until_the_disk_has_room_to_convert_it(mount_small_disk, new_fleet):
+    fleet = new_fleet([{}, {}, dict(LMDB_FILES)], prepare=lambda fleet: mount_small_disk(fleet.servers[0].disk, mib=400))
+    full, roomy, last = fleet.servers
+    loaded = rows(range(10_000))
+    fleet("load", "-", *PATIENTLY, stdin=loaded)
+
+    def stores_of(server):
+        return list(server.disk.glob("nodes/*.lmdb"))
+
+    wait_until(lambda: sum(map(committed_entries, stores_of(full))) > 10_000)
+    assert not any(is_page_file(store) for server in fleet.servers for store in stores_of(server))
+    ballast = fill_up(full)
+    # Enough for the identity and the log, and less than the reserve.
+    os.truncate(ballast, ballast.stat().st_size - (16 << 20))
+    last.stop()
+    del last.flags["--feature-level"]
+    last.start()
+    wait_until(lambda: all(map(is_page_file, stores_of(roomy))))
+    assert not all(map(is_page_file, stores_of(full)))
+    fleet.kill(*fleet.servers)
+    for server in fleet.servers:
+        server.start()
+    assert fleet("dump", *PATIENTLY).stdout == loaded
+
+    ballast.unlink()
+    wait_until(lambda: all(is_page_file(store) for server in fleet.servers for store in stores_of(server)))
+    fleet("verify", *PATIENTLY)
+    assert fleet("dump", *PATIENTLY).stdout == loaded
+    assert not any("damaged" in server.log() for server in fleet.servers)
 
 
 def test_a_backup_through_a_server_that_cannot_save_the_new_level(mount_small_disk, new_fleet, new_cluster, tmp_path):

@@ -11,6 +11,7 @@ import pytest
 from harness import (BAD_INPUT, DONE, TIMEOUT_S, REFUSED, ROAMTREE, assert_one_sentence,
                      free_ports, roamtree)
 from load import under_load
+from store_files import LMDB_FILES, PAGE_FILE_MARK, PAGE_FILES, is_page_file
 
 
 def test_the_settings_file_sets_what_the_flags_do_not(tmp_path):
@@ -97,7 +98,16 @@ def renew_log(disk):
             file.write(checksum(block) + block)
 
 
-def renew_node_store(disk):
+def renew_page_file(disk):
+    store = max((disk / "nodes").glob("*.lmdb"))
+    assert is_page_file(store)
+    contents = b"something new"
+    sealed = checksum(contents, NEWER) + struct.pack("<H", NEWER) + contents
+    with store.open("r+b") as file:
+        file.write(PAGE_FILE_MARK + struct.pack("<I", len(sealed)) + sealed)
+
+
+def renew_lmdb_file(disk):
     """A new store holds one sealed record. It is found by its checksum, and sealed again."""
     store = max((disk / "nodes").glob("*.lmdb"))
     data = bytearray(store.read_bytes())
@@ -113,9 +123,10 @@ def renew_node_store(disk):
     store.write_bytes(data)
 
 
-@pytest.mark.parametrize("renew", [renew_identity, renew_log, renew_node_store])
-def test_a_newer_disk_format_is_refused_and_not_taken_for_damage(new_fleet, renew):
-    server = new_fleet().servers[0]
+@pytest.mark.parametrize(("renew", "flags"), [(renew_identity, {}), (renew_log, {}), (renew_page_file, PAGE_FILES),
+                                              (renew_lmdb_file, LMDB_FILES)])
+def test_a_newer_disk_format_is_refused_and_not_taken_for_damage(new_fleet, renew, flags):
+    server = new_fleet(3, flags).servers[0]
     server.stop()
     renew(server.disk)
     for _ in range(2):

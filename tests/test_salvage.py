@@ -7,7 +7,9 @@ import struct
 import pytest
 from harness import BAD_INPUT, PATIENTLY, UNKNOWN, wait_until
 from log_records import records_of
-from test_disk_faults import PAGE, committed_entries, log_blocks
+from store_files import (ITEM_HEADER, LMDB_FILES, PAGE, PAGE_FILES, committed_entries, in_either_format, is_page_file,
+                         roots_of)
+from test_disk_faults import log_blocks
 from test_orphans import back_up_orphans
 
 # So few that they stay in one group.
@@ -61,8 +63,9 @@ def leave_one_damaged_copy(fleet, last):
 
 
 @pytest.mark.sanitized
-def test_the_last_copy_loses_only_its_damaged_leaf(new_fleet):
-    fleet = checkpointed_fleet(new_fleet)
+@in_either_format
+def test_the_last_copy_loses_only_its_damaged_leaf(new_fleet, store_flags):
+    fleet = checkpointed_fleet(new_fleet, store_flags)
     last, *lost = fleet.servers
     fleet("put", "k-logged", "after the checkpoint")
     fleet("verify", *PATIENTLY)
@@ -81,8 +84,9 @@ def test_the_last_copy_loses_only_its_damaged_leaf(new_fleet):
     assert list(last.disk.glob("orphans/*.lmdb"))
 
 
-def test_a_copy_that_cannot_be_read_is_not_an_empty_one(new_fleet):
-    fleet = checkpointed_fleet(new_fleet)
+@in_either_format
+def test_a_copy_that_cannot_be_read_is_not_an_empty_one(new_fleet, store_flags):
+    fleet = checkpointed_fleet(new_fleet, store_flags)
     last, *lost = fleet.servers
     leave_one_damaged_copy(fleet, last)
     [copy] = last.disk.glob("quarantine/*.lmdb")
@@ -134,14 +138,24 @@ def leave_only_a_freed_leaf(store, row, old_leaf):
     store.write_bytes(b"".join(pages))
 
 
+def drop_the_write_of_a_leaf(store, row, old_leaf):
+    """In a page file, leaves a sound, old version of the row's leaf under the header of the last."""
+    pages = pages_of(store)
+    [leaf] = [page for page in pages if row.encode() in page]
+    pages[pages.index(leaf)] = leaf[:ITEM_HEADER] + old_leaf[ITEM_HEADER:]
+    store.write_bytes(b"".join(pages))
+
+
 def pages_of(store):
     content = store.read_bytes()
     return [content[at : at + 4096] for at in range(0, len(content), 4096)]
 
 
 @pytest.mark.parametrize(("count", "has_older_copy"), [(1, True), (100, False)])
-def test_a_freed_leaf_hides_neither_another_copy_nor_a_loss(new_fleet, count, has_older_copy):
-    fleet = checkpointed_fleet(new_fleet)
+@pytest.mark.parametrize(("store_flags", "spoil"), [(PAGE_FILES, drop_the_write_of_a_leaf),
+                                                    (LMDB_FILES, leave_only_a_freed_leaf)], ids=["pages", "lmdb"])
+def test_a_freed_leaf_hides_neither_another_copy_nor_a_loss(new_fleet, count, has_older_copy, store_flags, spoil):
+    fleet = checkpointed_fleet(new_fleet, store_flags)
     damaged, emptied, behind = fleet.servers
     store = store_holding(damaged, "k00500")
     old_leaf = next(page for page in pages_of(store) if ROWS["k00500"].encode() in page)
@@ -158,7 +172,7 @@ def test_a_freed_leaf_hides_neither_another_copy_nor_a_loss(new_fleet, count, ha
     fleet.kill(behind)
     checkpoint({"z": "a missed write"})
     fleet.kill(damaged, emptied)
-    leave_only_a_freed_leaf(store, later["k00500"], old_leaf)
+    spoil(store, later["k00500"], old_leaf)
     lost = [emptied] if has_older_copy else [emptied, behind]
     for server in fleet.servers:
         if server not in lost:
@@ -191,7 +205,10 @@ def spoil_the_last_record(store):
                 start = struct.unpack_from("<Q", content, value)[0] * 4096 + header if flags & overflows else value
                 yield start + size // 2
 
-    places = list(records_below(struct.unpack_from("<Q", content, meta + root_at)[0]))
+    if is_page_file(store):
+        places = [record + 100 for record in roots_of(content)[:2]]
+    else:
+        places = list(records_below(struct.unpack_from("<Q", content, meta + root_at)[0]))
     assert len(places) >= 2
     for place in places:
         content[place] ^= 1
@@ -224,8 +241,9 @@ def end_log_before(server, batch):
 
 @pytest.mark.parametrize("case", ["earlier leaf whole", "earlier leaf damaged", "earlier leaf damaged, last copy",
                                   "earlier leaf damaged, entries kept, last copy"])
-def test_stale_rows_come_from_a_last_checkpoint_that_has_lost_its_record(new_fleet, case):
-    fleet = checkpointed_fleet(new_fleet)
+@in_either_format
+def test_stale_rows_come_from_a_last_checkpoint_that_has_lost_its_record(new_fleet, case, store_flags):
+    fleet = checkpointed_fleet(new_fleet, store_flags)
     unrecorded, *others = fleet.servers
     stores = {server: store_holding(server, "k00500") for server in fleet.servers}
 

@@ -91,7 +91,7 @@ std::string draw_secret();
 // Three of the structs above are bases, so that their settings have short names.
 struct Settings : WaitSettings, MoveSettings, LoadSettings {
   // A group's first home logs these five, and they are then fixed for the life of the group. A node
-  // of this size fills one LMDB page.
+  // of this size fills one page of a store.
   uint32_t node_bytes = 4080;
   Duration retention = 10min;
   uint64_t session_bytes = group::kUsualSessionBytes;

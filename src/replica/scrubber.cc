@@ -11,6 +11,8 @@ namespace {
 
 // The other stores have their turn while one that could not be read rests for this long.
 constexpr Duration kRetryPause = 1s;
+// A pass that somebody waits for takes this many steps at once, to keep the disk busy.
+constexpr size_t kUrgentSteps = 32;
 
 }  // namespace
 
@@ -51,7 +53,7 @@ void Scrubber::begin_step(Replica& replica, Instant now) {
   progress.pass_began_at = std::min(progress.pass_began_at, now);
   current_ = &replica;
   step_began_at_ = now;
-  replica.scrub(context_.settings.scrub.step_bytes,
+  replica.scrub(context_.settings.scrub.step_bytes * (replica.must_read_store() ? kUrgentSteps : 1),
                 [this](const store::ScrubStep& step) { outcome_ = step; });
 }
 

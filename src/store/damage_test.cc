@@ -242,13 +242,14 @@ TEST_P(LmdbDamage, ACheckpointUsesNoPageThatWasNotAudited) {
 // scrub.
 TEST_P(PageDamage, ACheckpointNeitherSpreadsNorHidesABitThatFlipsUnderIt) {
   constexpr uint64_t kFillers = 200;
-  std::vector<Changes> commits(6);
+  Random random(1);
+  std::vector<Changes> commits(10);
   for (uint64_t number = 0; number < commits.size(); ++number) {
-    for (uint64_t id = 100; id < 100 + kFillers; id += number + 1) {
-      commits[number].written.emplace_back(NodeId{id}, make_node(id, number));
+    for (uint64_t id = 100; id < 100 + kFillers; ++id) {
+      if (random.chance(0.4))
+        commits[number].written.emplace_back(NodeId{id}, make_node(id, number));
     }
   }
-  Random random(1);
   int noticed_by_commits = 0;
   for (size_t trial = 0; trial < 600; ++trial) {
     const size_t at = random.below(good.size());

@@ -311,14 +311,16 @@ TEST_P(Stores, AStalledCopyKeepsEachNodeOnceAndStillFinishes) {
   rig.use(GetParam());
   std::unique_ptr<NodeStore> store;
   rig.open(store);
-  const Checkpoint copied = rig.checkpoint(*store, all_nodes(100, 1)).value;
+  // A page file takes its room in segments of 64 pages.
+  const uint64_t count = GetParam() == Format::kPages ? 400 : 100;
+  const Checkpoint copied = rig.checkpoint(*store, all_nodes(count, 1)).value;
   std::unique_ptr<CopyReader> reader;
   rig.begin_copy(*store, reader);
   for (uint64_t version = 2; version <= 30; ++version) {
-    rig.checkpoint(*store, all_nodes(100, version));
+    rig.checkpoint(*store, all_nodes(count, version));
   }
-  EXPECT_LT(file_size(rig.path / "nodes/1.lmdb"), 4 * 100 * tree::kPageBytes);
-  EXPECT_LT(bytes_open_in(rig.path / "nodes"), 5 * 100 * tree::kPageBytes);
+  EXPECT_LT(file_size(rig.path / "nodes/1.lmdb"), 4 * count * tree::kPageBytes);
+  EXPECT_LT(bytes_open_in(rig.path / "nodes"), 5 * count * tree::kPageBytes);
   EXPECT_EQ(rig.install(*store, rig.read_chunks(*reader).value).value, copied);
 }
 

@@ -285,7 +285,10 @@ TEST_P(EitherFileTest, LosingBothMetaPagesCostsNothing) {
 TEST_P(EitherFileTest, LosingBothMetaPagesAndANodeCostsThatNode) {
   set_aside();
   std::string bytes = good;
-  bytes[good.find(nodes[NodeId{31}]->bytes()) + 100] ^= 1;
+  const std::string_view spoilt = nodes[NodeId{31}]->bytes();
+  for (size_t at = bytes.find(spoilt); at != std::string::npos; at = bytes.find(spoilt)) {
+    bytes[at + 100] ^= 1;
+  }
   overwrite(quarantined, bytes.replace(0, 2 * kPageBytes, 2 * kPageBytes, 0));
   const std::unique_ptr<DamagedStore> damaged = quarantine().open(kId);
   EXPECT_TRUE(damaged->checkpoint == last);

@@ -127,8 +127,10 @@ bool StoreSlot::tidy(bool is_short) {
   if (state == Conversion::State::kComplete) {
     finish_conversion();
   } else {
-    spdlog::info("{} keeps its earlier format for now. {}", path_.string(),
-                 conversion_->failure().sentence);
+    // The server carries on, so the sentence's advice does not apply.
+    const std::string& why = conversion_->failure().sentence;
+    spdlog::info("{} keeps its earlier format for now. {}.", path_.string(),
+                 why.substr(0, std::min(why.find(';'), why.size() - 1)));
     conversion_pause_ = kCallsAfterFailedConversion;
   }
   end_conversion();
