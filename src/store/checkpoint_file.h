@@ -54,7 +54,7 @@ class CheckpointFile : public std::enable_shared_from_this<CheckpointFile> {
   Result<Checkpoint> commit(const Changes& changes, bool with_spare_record = false);
   // The same, but may return kNoRoom, which is not final.
   virtual Result<Checkpoint> commit_if_room(const Changes& changes, bool with_spare_record) = 0;
-  // For a file that is still being built. The changes need not be durable before the next commit.
+  // Only before a new file's first commit. The changes need not be durable until that.
   virtual Status add_to_draft(const Changes& changes) { return commit(changes).status; }
   virtual Result<std::shared_ptr<Copy>> begin_copy() = 0;
   // These two are as in NodeStore.

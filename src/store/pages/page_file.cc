@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "store/bytes.h"
 #include "store/pages/page_file_copy.h"
 #include "store/workers.h"
@@ -195,6 +196,7 @@ Result<Checkpoint> PageFile::commit_if_room(const Changes& changes, bool /*with_
 }
 
 Status PageFile::add_to_draft(const Changes& changes) {
+  RT_CHECK(!has_meta_pages_);
   if (Status failure = last_version().status; !failure.ok()) return failure;
   Commit::Plan plan = plan_commit();
   plan.writes_roots = false;
