@@ -28,7 +28,8 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [old-disks](old-disks.md) | Why every restart asks both other members |
 | [lost-majority](lost-majority.md) | Reviving a group from its last copy |
 | [shared-log](shared-log.md) | One log a server |
-| [node-store](node-store.md) | LMDB, and surviving a damaged file |
+| [page-files](page-files.md) | A plain file of checksummed pages, written in sequence |
+| [node-store](node-store.md) | LMDB, which page files replace from feature level 10, and surviving a damaged file |
 | [feature-levels](feature-levels.md) | Upgrading one server at a time, when replicas must change what they apply |
 | [flat-calls](flat-calls.md) | Calls on one key travel in sections, and become objects only where they must |
 | [topology](topology.md) | The planner chooses a few relays for all traffic. This replaces relays-by-price |
@@ -107,7 +108,7 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [unlogged-losers](unlogged-losers.md) | A losing write needs no log entry |
 | [late-seconds](late-seconds.md) | What stalled loops and commits, and what a write still costs |
 | [cold-keys](cold-keys.md) | What a leaf costs that is not in the cache |
-| [store-layouts](store-layouts.md) | A plain file against differences, measured for the next format |
+| [store-layouts](store-layouts.md) | A plain file against differences, in a prototype |
 | [id-generations](id-generations.md) | Callers' request IDs in generations, and moves of ranges that have many |
 | [cost-of-a-read](cost-of-a-read.md) | Descents in turn, and what did not pay |
 | [passing-an-operation-on](passing-an-operation-on.md) | A relay's cost, and why the wire stays Protocol Buffers |

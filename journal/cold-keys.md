@@ -4,7 +4,7 @@
 Both checksums are checked, but its rows are not validated again. A batch's leaves are sought together, and each only once.
 New nodes wait on probation in a tenth of the cache, so cold ones push no hot ones out.
 Writers are paced in the last quarter of the bound on dirty nodes, and that bound and the disk's threads follow the memory and the cores.
-No format changes. What is left is mostly the checkpoint, which writes a scattered page for each changed row ([store-layouts](store-layouts.md)).
+No format changes. What was left was mostly the checkpoint, which [page files](page-files.md) have made cheap.
 
 ## The problem
 

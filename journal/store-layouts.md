@@ -1,6 +1,6 @@
 # How to store a changed row
 
-**Decision.** The next format of the node store should be a plain file of checksummed pages, written in sequence, with a cleaner, at one and a half times the size of its live pages. **It is not built yet.**
+**Decision.** The next format of the node store should be a plain file of checksummed pages, written in sequence, with a cleaner, at one and a half times the size of its live pages. [Page files](page-files.md) are that format.
 In a prototype it stored a scattered change in 6 µs at 50 million keys a server, and in 8.5 at 500 million. LMDB takes 14.5 and 37.
 Differences in runs make a checkpoint cheaper still on a small server, but give most of that back in reads, and fade as the data outgrows the memory.
 They can be laid over the plain file later, and should be if disks' throughput proves to be the limit: they write a sixth of the bytes at 50 million keys.

@@ -43,7 +43,7 @@ Result<ScrubStep> PageFile::scrub_as(const Path& name, size_t bytes) {
 
 Status PageFile::check_segments(const File& file, size_t begin, size_t end, ScrubStep& step) const {
   const SegmentMap& segments = version_->segments;
-  PageBuffer buffer(kSegmentsPerRead * kSegmentBytes);
+  PageBuffer buffer(std::min(kSegmentsPerRead, end - begin) * kSegmentBytes);
   for (size_t first = begin; first < end; first++) {
     if (segments[first].is_free()) continue;
     size_t last = std::min(first + kSegmentsPerRead, end) - 1;
