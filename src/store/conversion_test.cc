@@ -2,6 +2,7 @@
 #include "store/conversion.h"
 
 #include <gtest/gtest.h>
+#include <sys/wait.h>
 
 #include <map>
 
@@ -100,6 +101,64 @@ TEST_P(ConversionTest, BeginsAgainAfterARestartAtAnyStep) {
     ASSERT_LT(steps, 30);
     for (int step = 0; step < steps; ++step) take_a_turn();
     restart();
+    EXPECT_FALSE(exists(draft));
+  }
+}
+
+// Checkpoint N replaces the nodes whose IDs are N modulo kStride. It says N on `pipe` once durable.
+constexpr uint64_t kStride = 100;
+[[noreturn]] void convert_until_killed(RealTestDisk& rig, int pipe) {
+  rig.restart();
+  rig.use(Format::kPages);
+  std::unique_ptr<NodeStore> store;
+  rig.open(store);
+  for (uint64_t version = 2; version < kStride; ++version) {
+    store->release_unused(/*is_short=*/false);
+    Changes changes{.blob = std::to_string(version)};
+    for (uint64_t id = version; id <= kNodes; id += kStride) {
+      changes.written.emplace_back(NodeId{id}, make_node(id, version));
+    }
+    RT_CHECK(rig.checkpoint(*store, changes).ok());
+    RT_CHECK(::write(pipe, &version, sizeof version) == sizeof version);
+  }
+  ::_exit(0);
+}
+
+TEST_P(ConversionTest, LosesNothingToAKillInAnyStep) {
+  store.reset();
+  rig.disk.reset();
+  const std::string original = contents_of(path);
+  for (uint64_t killed_after = 2; !is_converted(); ++killed_after) {
+    ASSERT_LT(killed_after, 30);
+    store.reset();
+    rig.disk.reset();
+    overwrite(path, original);
+    int pipe[2];
+    ASSERT_EQ(::pipe(pipe), 0);
+    const pid_t child = ::fork();
+    if (child == 0) convert_until_killed(rig, pipe[1]);
+    ::close(pipe[1]);
+    uint64_t durable = 0;
+    while (::read(pipe[0], &durable, sizeof durable) > 0) {
+      if (durable != killed_after) continue;
+      ::usleep(random.below(10'000));
+      ::kill(child, SIGKILL);
+    }
+    ::waitpid(child, nullptr, 0);
+    ::close(pipe[0]);
+    ASSERT_GE(durable, killed_after);
+
+    rig.restart();
+    const Result<Checkpoint> opened = rig.open(store);
+    ASSERT_EQ(opened.status.sentence, "");
+    last = opened.value;
+    const uint64_t found = std::stoul(last.blob);
+    ASSERT_GE(found, durable);
+    for (auto& [id, node] : model) {
+      const uint64_t replaced_by = raw(id) % kStride;
+      node = make_node(raw(id), replaced_by >= 2 && replaced_by <= found ? replaced_by : 1);
+    }
+    expect_model();
     EXPECT_FALSE(exists(draft));
   }
 }
