@@ -176,6 +176,7 @@ TEST_P(ConversionTest, GivesWayToACopyThatArrives) {
   std::unique_ptr<CopyReader> reader;
   rig.begin_copy(*store, reader);
   const std::vector<std::string> chunks = rig.read_chunks(*reader, 1 << 20).value;
+  reader.reset();
   const auto copied = model;
   rig.use(Format::kPages);
   take_a_turn();
