@@ -49,7 +49,19 @@ All are of one crowded virtual machine, with ext4 on a disk that moves 1,800 MB/
 
 The last page file has 1.8 GB, so its scrub ran at the disk's speed.
 
-FIGURES
+In the product: three servers with one core and 50 million keys each, freshly loaded, 30 clients on five cores, TLS and a round trip of 2 ms.
+`uniform` rose by a fifth in steps of 6 s. A step is *borne* if no call fails and the median is within 50 ms. The two programs took turns, three times. LMDB's was ac558ced.
+
+| | LMDB | Page files |
+|---|---|---|
+| `uniform`, borne | Under 150,000; 150,000; 120,000 | **216,000** each time |
+| The most that it served | 167,000; 199,000; 201,000 | 244,000; 263,000; 242,000 |
+| µs of the checkpoints' threads for a call, at 180,000 | 4.0; 5.0; 5.3 | 1.1; 2.1; 1.4 |
+| The same under `onsale` at 450,000, two runs | 0.51; 0.48 | 0.28; 0.29 |
+| MB written a second by all three, when 180,000 are offered | 170; 241; 248 | 235; 370; 357 |
+| GiB on the disk at the end | 5.5 | 6.9 to 7.0 |
+
+The first pair began at 150,000. The page files' program also had the change to evictions that is listed below. **Six servers with relays, the fleet, and a cold page cache were not measured.**
 
 ## What failed, and wrong guesses
 
