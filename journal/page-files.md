@@ -72,6 +72,7 @@ The first pair began at 150,000. The page files' program also had the change to 
 | Freeing an evicted node just before the next is read, so that the allocator's cache serves it (346665aa) | Allocating and freeing nodes is 3% of a server. The change showed no gain beyond the noise, nor did a cache of 1,000 blocks |
 
 One test has another size for page files. A stalled copy may leave a store at four times its nodes, and a store of 100 pages reached 4.5, since room is taken 64 pages at a time. It has 400 there.
+A crash test fails if the sync before the meta page is left out, and unit tests fail without a copy's pins or a conversion's reading back.
 Two tests are of the audit before LMDB's commits. In their place, a commit of a page file must neither spread nor hide a flipped bit.
 
 ## What is left
