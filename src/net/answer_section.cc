@@ -56,6 +56,13 @@ void AnswerWriter::end() {
   std::memcpy(&fields[start_], &start, sizeof start);
 }
 
+size_t AnswerSection::count() const {
+  size_t count = 0;
+  FlatAnswer answer;
+  for (AnswerReader reader(answers); reader.next(answer);) count++;
+  return count;
+}
+
 void append_refusals(std::string& fields, const CallSection& section, pb::Reply::Status status) {
   AnswerWriter writer(fields, AnswerHeader::of(section));
   FlatCall call;

@@ -106,6 +106,9 @@ struct AnswerSection {
   std::string_view answers;
   // With its tag and its length.
   std::string_view field;
+
+  // Of the answers that are whole.
+  size_t count() const;
 };
 
 // Calls `take` with each section among the fields of a packet. Returns false at one that has no

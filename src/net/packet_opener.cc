@@ -14,6 +14,8 @@ namespace {
 // How long a link is still used once the wrong server has answered on it. That server passes a
 // client's calls on, so the client is served while its name stays stale.
 constexpr Duration kMisdirectedLife = 2s;
+// Longer than a convoy takes.
+constexpr Duration kConvoyMemory = 200ms;
 
 // Servers of different clusters may greet each other, and a client may ask another cluster for its
 // directory. The answer is how each learns of its mistake.
@@ -86,6 +88,8 @@ pb::Packet* PacketOpener::open(LinkId from, std::string_view bytes, Instant now)
     peer.clock.read_stamps(packet, *peer.packet_at, clock_);
   }
   if (packet.has_signal()) hear_signal(peer);
+  if (packet.in_convoy()) peer.in_convoys_until = now + kConvoyMemory;
+  if (packet.invitation() != 0) peer.invitation = packet.invitation();
   if (const std::optional<Distance> distance = peer.clock.distance();
       distance && peer.clock.measured_at() == now) {
     peer.queue.note_round_trip(distance->round_trip, peer.path.round_trip(), now);

@@ -8,8 +8,18 @@ namespace {
 
 // Short against an election, so that a server is found soon after it returns.
 constexpr Duration kRedialPause = 50ms;
+// The buffer that a server's waiting calls keep from one convoy to the next.
+constexpr size_t kKeptWaitingBytes = 64 << 10;
 
 }  // namespace
+
+void Peers::Peer::WaitingCalls::clear() {
+  fields.clear();
+  if (fields.capacity() > kKeptWaitingBytes) fields.shrink_to_fit();
+  count = 0;
+  asks = false;
+  witnessed.Clear();
+}
 
 PeerId Peers::introduce(const std::string& address) {
   Peer& peer = peer_for(server_id(address));
@@ -64,7 +74,10 @@ void Peers::detach(PeerId id, LinkId link) {
   Peer& peer = peer_for(id);
   // The messages are dropped even if there is another link, because whoever called `connect` may
   // now conclude that nothing was sent.
-  if (open_link_to(peer) == link) drop_messages(peer);
+  if (open_link_to(peer) == link) {
+    drop_messages(peer);
+    peer.invitation = UINT32_MAX;
+  }
   if (peer.accepted == link) peer.accepted = kNoLink;
   if (peer.dialled == link) {
     peer.dialled = kNoLink;

@@ -1,5 +1,6 @@
 // Who can be reached, by which link, and what was last heard from each. This is the lowest of the
-// three parts of a Transport: PacketOpener adds receiving, and Transport adds sending.
+// four parts of a Transport: PacketOpener adds receiving, PacketScheduler the times for sending, and
+// Transport the sending itself.
 //
 // A server is dialled when there is first something for it; a client can be reached only over a
 // link that it opened.
@@ -17,6 +18,7 @@
 #include "base/network.h"
 #include "flow/path.h"
 #include "net/aliases.h"
+#include "net/convoy.h"
 #include "net/duplicate_filter.h"
 #include "net/link_queue.h"
 #include "net/padding.h"
@@ -90,6 +92,16 @@ class Peers {
   virtual ~Peers() = default;
 
   struct Peer {
+    // Calls for the peer that wait for this server's convoy, and are not in its packet yet.
+    struct WaitingCalls {
+      std::string fields;
+      size_t count = 0;
+      bool asks = false;
+      pb::Witnessed witnessed;
+
+      void clear();
+    };
+
     PeerId id;
     std::string address;
     bool is_advertised = false;
@@ -112,9 +124,15 @@ class Peers {
     std::string encoded;
     // About the longest that it has lately been.
     size_t usual_encoded_bytes = 0;
-    int continuations = 0;
+    size_t continuations = 0;
     // Whether the peer itself should answer any of them.
     bool asks = false;
+    WaitingCalls waiting;
+    // Until then, it is taken to send its calls in convoys.
+    Instant in_convoys_until{};
+    Convoy::Rider rider;
+    // See PacketScheduler::invitation_from.
+    uint32_t invitation = UINT32_MAX;
   };
 
   // What is known of one link. `dialled` and `heard` differ when a server was dialled by another

@@ -109,7 +109,7 @@ void Witnesses::choose_witnesses(GroupId id, PeerId home, Instant now) {
   for (size_t index = 0; index < wanted; index++) {
     ask(group.word_of(std::get<PeerId>(prompt[index])), id, now);
   }
-  auto& named = *transport_.to(home, flow::Urgency::kBatched).mutable_witnessed()->mutable_groups();
+  auto& named = *transport_.witnessed_for(home).mutable_groups();
   if (std::ranges::count(named, raw(id)) == 0) named.Add(raw(id));
   // The reads must leave no later than the questions, or those would not count.
   if (wanted > 0) transport_.to(home);
