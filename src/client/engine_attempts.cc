@@ -248,7 +248,7 @@ bool Engine::may_ship(pb::Continuation& continuation, PeerId server) {
     pending_calls_.set_timer(*pending, pending->deadline);
     return false;
   }
-  Windows::enter(window, is_new);
+  windows_.enter(window, is_new);
   const uint32_t demand = windows_.take_demand(window, 1);
   pending->sent_to = {group,
                       server,

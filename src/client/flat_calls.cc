@@ -216,7 +216,7 @@ bool FlatCalls::launch(FlatSlot& slot, FlatCall& call, std::string_view bytes,
       return true;
     }
     if (is_write && !may_leave(*section, slot, call, made_id)) return false;
-    Windows::enter(*window, is_new);
+    engine_.windows_.enter(*window, is_new);
   }
 
   slot.on_wire = call.call;

@@ -113,12 +113,16 @@ class Windows {
 
   explicit Windows(const WindowSettings& settings) : settings_(settings) {}
 
+  // Only so many more attempts may enter, in all windows together (routing::Relays::room).
+  void allow(uint32_t attempts);
+
   Window& window_of(Key key);
   // Either `enter` or `queue` follows. A call is new at the first attempt of a request.
   bool has_room_for(const Window& window, uint64_t serial) const {
-    return window.has_room() && (window.queue.empty() || serial == called_);
+    return window.has_room() && allowance_ > 0 && (window.queue.empty() || serial == called_);
   }
-  static void enter(Window& window, bool is_new) {
+  void enter(Window& window, bool is_new) {
+    if (--allowance_ == 0) served_last_ = window.key;
     window.out++;
     window.new_calls += is_new ? 1 : 0;
   }
@@ -149,6 +153,10 @@ class Windows {
   uint64_t called_ = 0;
   // Where `next` goes on. It has looked at the windows before this one since it last gave nothing.
   Key cursor_{};
+  uint32_t allowance_ = UINT32_MAX;
+  // The window that used up the allowance. The next allowance goes first to those after it.
+  std::optional<Key> served_last_;
+  bool began_midway_ = false;
 
   // As of the last review: the longest backlog, and the calls in all queues.
   Instant reviewed_at_{};

@@ -24,7 +24,7 @@ class WindowsTest : public testing::Test {
       windows.queue(window, ticket, is_new, now);
       return std::nullopt;
     }
-    Windows::enter(window, is_new);
+    windows.enter(window, is_new);
     return windows.take_demand(window, 1);
   }
 
@@ -313,6 +313,30 @@ TEST_F(WindowsTest, TheDemandOfALongTurnIsSharedAmongItsAttempts) {
   answer(false);
   EXPECT_EQ(demand, 2500);
   EXPECT_LE(most_demand, 512);
+}
+
+TEST(WindowsAllowance, GoesToEachGroupInTurn) {
+  Windows windows{WindowSettings{}};
+  const Instant now = Instant{} + 1h;
+  const auto window_of = [&](uint64_t serial) -> Windows::Window& {
+    return windows.window_of({GroupId(serial / 10)});
+  };
+  windows.allow(0);
+  for (const uint64_t serial : {10, 11, 12, 13, 20, 21, 22, 30}) {
+    ASSERT_FALSE(windows.has_room_for(window_of(serial), serial));
+    windows.queue(window_of(serial), {.serial = serial}, /*is_new=*/true, now);
+  }
+  EXPECT_FALSE(windows.next(now));
+  std::vector<uint64_t> entered;
+  for (size_t invitation = 1; invitation <= 4; invitation++) {
+    windows.allow(2);
+    while (const auto called = windows.next(now)) {
+      entered.push_back(called->ticket.serial);
+      windows.enter(window_of(called->ticket.serial), /*is_new=*/false);
+    }
+    EXPECT_EQ(entered.size(), 2 * invitation);
+  }
+  EXPECT_EQ(entered, (std::vector<uint64_t>{10, 11, 20, 21, 30, 12, 22, 13}));
 }
 
 }  // namespace

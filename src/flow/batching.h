@@ -6,9 +6,9 @@
 // The *gap*: the least time between two packets on a link, if what is in them can wait. The planner
 // publishes one gap for the whole cluster (balance/topology.h), which is zero while packets are
 // cheap. A link waits half a gap longer while it has heard nothing since its last packet, and one
-// that has been quiet for that long never waits. Only three links of a relayed call are timed by
-// it: client to relay, relay to home, and relay to client. A home's answers, and all that passes
-// between replicas, follow the packets that caused them.
+// that has been quiet for that long never waits. A home's answers, and all that passes between
+// replicas, follow the packets that caused them. Relayed calls go in convoys (net/convoy.h), for
+// which the gap is only the measure of their longest waits.
 #pragma once
 
 #include <cstdint>

@@ -6,17 +6,20 @@
 // A relay that is slow, or has too many clients, may tell one to take another. The client's calls
 // follow once the link to that one is open.
 //
+// New calls leave only when a relay has invited them (net/convoy.h). If the first relay's
+// invitation is overdue, they go to the second, for as long as that one asks sooner. So a slow relay
+// gets fewer, and a dead one none. If neither asks for long, they leave unasked.
+//
 // A relay that is silent for much longer than usual, while it owes answers, has *stalled*. The
-// client then uses the second until the first is heard again, and sends the calls that were out
-// once more. A silent home can make a sound relay seem stalled, and the second may be dead, so the
-// same is then done the other way. Those repeats have a budget, so they cannot add much to an
-// overload. If both relays are suspected (directory.h), the client goes straight to the homes. So a
-// stale list costs time, and never an answer.
+// client then uses the other until it is heard again, and sends the calls that were out once more.
+// Those repeats have a budget, so they cannot add much to an overload. If both relays are suspected
+// (directory.h), the client goes straight to the homes. So a stale list costs time, and never an
+// answer.
 //
 // A client that would fill a packet to every home in each gap gains nothing by a relay, and would
 // only saturate it. So it goes straight to the homes, for as long as it is that busy.
 //
-// See journal/topology.md and journal/busy-clients-go-direct.md.
+// See journal/topology.md, journal/convoys.md and journal/busy-clients-go-direct.md.
 #pragma once
 
 #include <vector>
@@ -39,7 +42,7 @@ Way way_after(int timeouts, int refusals, bool is_overloaded);
 
 class Relays {
  public:
-  Relays(Random& random, const Directory& directory, const net::Transport& transport)
+  Relays(Random& random, const Directory& directory, net::Transport& transport)
       : random_(random), directory_(directory), transport_(transport) {}
 
   // Call this whenever the directory may have changed.
@@ -48,8 +51,8 @@ class Relays {
   void transfer(PeerId from, PeerId relay);
 
   // Each is kNobody if there is none.
-  PeerId first() const { return first_; }
-  PeerId second() const { return second_; }
+  PeerId first() const { return first_.relay; }
+  PeerId second() const { return second_.relay; }
   PeerId usual() const { return usual_; }
   // The relay for an attempt, or kNobody if it should go straight to its home.
   PeerId relay_for(Way way) {
@@ -63,31 +66,54 @@ class Relays {
     counted_ += count;
   }
 
-  // Call this in each turn, before anything is shipped. Returns whether the first relay has just
-  // stalled, so that the calls which are out there should be repeated.
-  bool review(Instant now);
-  // Call this next. Returns, once, whether the first relay is back while the second has stalled.
-  bool has_second_stalled(Instant now);
+  // Call this in each turn, before anything is shipped. Returns a relay that has just been left for
+  // a stall, so that the calls which are out there should be repeated; or else kNobody.
+  PeerId review(Instant now);
   // Takes one such repeat from the budget, if any is left.
   bool may_repeat();
-  // Call this after the transport's flush. Returns when `review` is next needed.
+
+  bool uses_convoys() const { return has_convoys_ && usual_ != kNobody && former_ == kNobody; }
+  // How many new calls may leave in this turn.
+  uint32_t room() const;
+  // Whether a relay should be asked for a sign of life, since it is sent nothing else.
+  bool is_second_in_doubt() const { return second_.has_stalled || !is_present(second()); }
+  // When there will be room at the latest. It may be in the past.
+  Instant opens_at() const;
+  // Call this before the transport's flush. It uses the invitation, if any calls are to leave.
+  void board();
+  // Call this after the flush. Returns when `review` is next needed.
   Instant watch();
 
  private:
+  struct Lane {
+    PeerId relay = kNobody;
+    // Since when it has owed an answer.
+    Instant waiting_since = kNever;
+    bool has_stalled = false;
+    // Whether its calls have been repeated for this stall.
+    bool is_left = false;
+    Instant boarded_at{};
+    bool owes_invitation = false;
+  };
+
   void take_first(PeerId relay);
   PeerId draw_second();
   void leave_former_when_ready(Instant now);
   void judge_own_packets(Instant now);
+  void review(Lane& lane);
+  bool is_present(PeerId relay) const;
+  // When the second relay may be given the calls that wait for the first; or kNever.
+  Instant turns_to_second_at() const;
   void choose_ways();
   Duration patience() const;
 
   Random& random_;
   const Directory& directory_;
-  const net::Transport& transport_;
+  net::Transport& transport_;
 
   std::vector<PeerId> listed_;
-  PeerId first_ = kNobody;
-  PeerId second_ = kNobody;
+  Lane first_;
+  Lane second_;
   // The relay that the client is leaving, and when it will have left at the latest.
   PeerId former_ = kNobody;
   Instant leaves_former_at_ = kNever;
@@ -95,13 +121,12 @@ class Relays {
   PeerId usual_ = kNobody;
   PeerId other_ = kNobody;
 
-  // Since when the first relay has owed an answer, and the longest such wait that has ended lately.
-  Instant waiting_since_ = kNever;
+  Instant reviewed_at_{};
+  // Whether the cluster's relays invite their clients, and how long that usually takes.
+  bool has_convoys_ = false;
+  Duration usual_convoy_{};
+  // The longest wait for an answer that has ended lately.
   Duration longest_wait_{};
-  bool has_stalled_ = false;
-  // While the second has yet to answer what it was sent in the first's place: when that is overdue.
-  Instant second_due_ = kNever;
-  Instant went_to_second_at_{};
   // The attempts that have not yet paid for a repeat.
   uint64_t shipped_ = 0;
 

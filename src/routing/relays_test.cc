@@ -42,7 +42,7 @@ class RelaysTest : public ::testing::Test {
 
   bool stalls_after(Duration silence) {
     clock.elapsed += silence;
-    return relays.review(clock.now());
+    return relays.review(clock.now()) != kNobody;
   }
 
   // Returns how often the relay was taken to have stalled.
@@ -139,6 +139,81 @@ TEST_F(RelaysTest, WithBothRelaysSuspectedItGoesDirect) {
   directory.suspect(relays.second());
   relays.review(clock.now());
   EXPECT_EQ(relays.relay_for(Way::kUsualRelay), kNobody);
+}
+
+class InvitedClient : public RelaysTest {
+ protected:
+  static constexpr Duration kConvoy = 10ms;
+
+  InvitedClient() {
+    list({"a:1", "b:1"});
+    invite(relays.second(), 1000);
+    for (int convoy = 0; convoy < 3; convoy++) {
+      EXPECT_EQ(board(), relays.first());
+      clock.elapsed += kConvoy;
+      invite(relays.first(), 70);
+    }
+  }
+
+  // Returns the relay that the calls went to.
+  PeerId board() {
+    const PeerId relay = relays.usual();
+    transport.post(relay, flow::Urgency::kBatched, {});
+    relays.board();
+    transport.flush();
+    return relay;
+  }
+  void invite(PeerId relay, uint32_t calls) {
+    pb::Packet packet;
+    packet.set_sender(raw(relay));
+    packet.set_invitation(calls);
+    ASSERT_NE(transport.open(transport.connect(relay), serialize(packet)), nullptr);
+    relays.review(clock.now());
+  }
+  uint32_t room_after(Duration wait) {
+    stalls_after(wait);
+    return relays.room();
+  }
+};
+
+TEST_F(InvitedClient, KeepsAnInvitationUntilItHasCallsAndThenWaitsForTheNext) {
+  relays.board();
+  EXPECT_EQ(room_after(1s), 70);
+  EXPECT_EQ(board(), relays.first());
+  EXPECT_EQ(room_after(kConvoy), 0);
+  invite(relays.first(), 30);
+  EXPECT_EQ(relays.room(), 30);
+}
+
+TEST_F(InvitedClient, GivesItsCallsToTheSecondRelayWhileTheFirstIsOverdue) {
+  board();
+  EXPECT_EQ(relays.opens_at(), clock.now() + kConvoy * 3 / 2);
+  clock.elapsed += kConvoy / 2;
+  for (int convoy = 0; convoy < 20; convoy++) {
+    clock.elapsed += kConvoy;
+    invite(relays.second(), 50);
+    EXPECT_EQ(relays.room(), 50);
+    EXPECT_EQ(board(), relays.second());
+    EXPECT_EQ(relays.room(), 0);
+  }
+  invite(relays.first(), 30);
+  EXPECT_EQ(board(), relays.first());
+}
+
+TEST_F(InvitedClient, SendsUnaskedIfNeitherRelayAsks) {
+  board();
+  EXPECT_GT(room_after(2 * kConvoy), 0);
+  board();
+  EXPECT_EQ(room_after(39ms), 0);
+  EXPECT_GT(room_after(1ms), 0);
+}
+
+TEST_F(InvitedClient, ReturnsToARelayThatHasLostAnInvitationButIsHeard) {
+  board();
+  clock.elapsed += 1s;
+  invite(relays.first(), 0);
+  EXPECT_GT(relays.room(), 0);
+  EXPECT_EQ(board(), relays.first());
 }
 
 TEST(WayAfter, ARequestThatKeepsFailingTriesEveryWay) {
