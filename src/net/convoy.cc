@@ -7,49 +7,57 @@ namespace roamtree::net {
 namespace {
 
 // Whatever misses a convoy waits for a whole one, so it pays to wait for nearly all.
-constexpr size_t kMostPercent = 95;
+constexpr size_t kEnoughPercent = 95;
 constexpr int kGapsForClients = 2;
 constexpr int kGapsForHomes = 4;
 
-bool is_most(size_t part, size_t whole) { return part * 100 >= whole * kMostPercent; }
-
 }  // namespace
 
-bool Convoy::board(Rider& rider) {
+bool Convoy::board(Rider& rider, bool is_regular) {
   if (std::exchange(rider.is_aboard, true)) return false;
-  if (rider.is_regular && rider.invited_by == number_) boarded_++;
+  rider.is_regular = is_regular;
+  if (!is_away_ && rider.expected_by == number_) arrived_++;
   return true;
 }
 
-Instant Convoy::departs_at() const {
-  const Duration wait = is_most(boarded_, expected_) ? 0ns : kGapsForClients * gap_;
-  return std::max(returned_at_ + wait, departed_at_ + gap_);
-}
-
-// A few calls that are slow, such as those of watches, must not hold up more that are waiting.
-Instant Convoy::returns_at(size_t waiting_calls) const {
-  if (is_most(answers_, calls_)) return departed_at_;
-  return departed_at_ + (waiting_calls >= calls_ ? gap_ : kGapsForHomes * gap_);
+Instant Convoy::next_step_at(size_t waiting_calls, Instant now) {
+  Instant due = waits_since_ + (is_away_ ? kGapsForHomes : kGapsForClients) * gap_;
+  if (arrived_ * 100 >= expected_ * kEnoughPercent) {
+    due = waits_since_;
+  } else if (arrived_ * 2 >= expected_) {
+    half_arrived_at_ = std::min(half_arrived_at_, now);
+    due = std::min(due, half_arrived_at_ + (half_arrived_at_ - waits_since_));
+  }
+  const Instant next_departure = departed_at_ + gap_;
+  if (!is_away_) return std::max(due, next_departure);
+  // A few calls that are slow, such as those of watches, must not hold up more that are waiting.
+  return waiting_calls >= expected_ ? std::min(due, next_departure) : due;
 }
 
 void Convoy::depart(size_t calls, Instant now) {
   is_away_ = true;
   departed_at_ = now;
-  calls_ = calls;
-  answers_ = 0;
+  begin_waiting(calls, now);
 }
 
 void Convoy::come_back(Instant now) {
   is_away_ = false;
-  returned_at_ = now;
   number_++;
-  expected_ = 0;
-  boarded_ = 0;
+  begin_waiting(0, now);
 }
 
 void Convoy::invite(Rider& rider) {
-  rider = {.invited_by = number_, .is_regular = rider.invited_by + 1 == number_};
-  if (rider.is_regular) expected_++;
+  rider.is_aboard = false;
+  if (!rider.is_regular) return;
+  rider.expected_by = number_;
+  expected_++;
+}
+
+void Convoy::begin_waiting(size_t expected, Instant now) {
+  expected_ = expected;
+  arrived_ = 0;
+  waits_since_ = now;
+  half_arrived_at_ = kNever;
 }
 
 }  // namespace roamtree::net

@@ -48,7 +48,7 @@ class ConvoyTest : public ::testing::Test {
   }
   void board(uint64_t client, size_t calls = 1) {
     hear(LinkId{client}, PeerId{client}, /*in_convoy=*/true);
-    transport.take_aboard(PeerId{client});
+    transport.take_aboard(PeerId{client}, /*is_regular=*/true);
     for (size_t call = 0; call < calls; call++) transport.post(server, kBatched, {});
     transport.note_calls_aboard(PeerId{client}, calls);
   }
@@ -62,14 +62,12 @@ class ConvoyTest : public ::testing::Test {
     return std::exchange(network.sent, {});
   }
   void make_regulars_of_two() {
-    for (int convoy = 0; convoy < 2; convoy++) {
-      board(10);
-      board(11);
-      ASSERT_EQ(flush_after(1ms)[kToServer].continuations_size(), 2);
-      answer(10);
-      answer(11);
-      ASSERT_THAT(flush_after(kGap), SizeIs(2));
-    }
+    board(10);
+    board(11);
+    ASSERT_EQ(flush_after(1ms)[kToServer].continuations_size(), 2);
+    answer(10);
+    answer(11);
+    ASSERT_THAT(flush_after(kGap), SizeIs(2));
   }
 
   SetClock clock;
@@ -105,9 +103,9 @@ TEST_F(ConvoyTest, ItWaitsForItsRegularClientsAndThenForTheirAnswers) {
 TEST_F(ConvoyTest, ASilentClientOrHomeOnlyLengthensIt) {
   make_regulars_of_two();
   board(10);
-  EXPECT_THAT(flush_after(0ms), IsEmpty());
-  ASSERT_EQ(due, clock.now() + 2 * kGap);
-  EXPECT_THAT(flush_after(2 * kGap), SizeIs(1));
+  EXPECT_THAT(flush_after(2ms), IsEmpty());
+  ASSERT_EQ(due, clock.now() + 2ms) << "as long again as half of the clients took";
+  EXPECT_THAT(flush_after(2ms), SizeIs(1));
   ASSERT_EQ(due, clock.now() + 4 * kGap);
   EXPECT_GT(flush_after(4 * kGap)[LinkId{10}].invitation(), 0);
 
@@ -116,11 +114,19 @@ TEST_F(ConvoyTest, ASilentClientOrHomeOnlyLengthensIt) {
   EXPECT_EQ(flush_after(2 * kGap)[LinkId{10}].replies_size(), 1);
 }
 
+TEST_F(ConvoyTest, SlowAnswersGetAsLongAgainAsHalfOfAllTook) {
+  board(10, 10);
+  flush_after(0ms);
+  answer(10, 8);
+  EXPECT_THAT(flush_after(3ms), IsEmpty());
+  EXPECT_EQ(flush_after(3ms)[LinkId{10}].replies_size(), 8);
+}
+
 TEST_F(ConvoyTest, AFewSlowCallsDoNotHoldUpMoreThatWait) {
   board(10);
   flush_after(0ms);
   board(11, 5);
-  EXPECT_EQ(flush_after(kGap)[kToServer].continuations_size(), 5);
+  EXPECT_GT(flush_after(kGap)[LinkId{11}].invitation(), 0);
 }
 
 TEST_F(ConvoyTest, UrgentMessagesLeaveWithoutTheCallsOrTheirWitnesses) {

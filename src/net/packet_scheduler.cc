@@ -146,19 +146,20 @@ uint32_t PacketScheduler::invitation_from(PeerId relay) const {
   return found != nullptr ? found->invitation : 0;
 }
 
-bool PacketScheduler::board(PeerId relay) {
+bool PacketScheduler::board(PeerId relay, bool is_regular) {
   if (const Peer* found = find(relay); found == nullptr || found->continuations == 0) return false;
   Peer& peer = schedule(relay, Urgency::kAtOnce);
   peer.packet.set_in_convoy(true);
+  peer.packet.set_is_regular(is_regular);
   peer.invitation = 0;
   return true;
 }
 
-void PacketScheduler::take_aboard(PeerId client) {
+void PacketScheduler::take_aboard(PeerId client, bool is_regular) {
   Peer& peer = peer_for(client);
   if (!peer.address.empty()) return;
   runs_convoys_until_ = peer.in_convoys_until;
-  if (convoy_.board(peer.rider)) aboard_.push_back({.client = client});
+  if (convoy_.board(peer.rider, is_regular)) aboard_.push_back({.client = client});
 }
 
 void PacketScheduler::note_calls_aboard(PeerId client, size_t calls) {
@@ -175,11 +176,11 @@ Instant PacketScheduler::move_convoy(Instant now) {
   }
   if (!convoy_.is_away()) {
     if (!has_work && waiting_calls == 0) return kNever;
-    if (now < convoy_.departs_at()) return convoy_.departs_at();
+    if (const Instant due = convoy_.next_step_at(waiting_calls, now); now < due) return due;
     convoy_.depart(std::exchange(waiting_calls, 0), now);
     send_convoy();
   }
-  if (const Instant due = convoy_.returns_at(waiting_calls); now < due) return due;
+  if (const Instant due = convoy_.next_step_at(waiting_calls, now); now < due) return due;
   convoy_.come_back(now);
   answer_clients();
   return waiting_calls > 0 ? move_convoy(now) : kNever;

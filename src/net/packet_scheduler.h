@@ -42,9 +42,9 @@ class PacketScheduler : public PacketOpener {
   uint32_t invitation_from(PeerId relay) const;
   // Uses the invitation, and returns true, if any calls are waiting for that relay. They leave at
   // the next flush.
-  bool board(PeerId relay);
+  bool board(PeerId relay, bool is_regular);
   // For a relay: a client has done that. Call this before its calls are run, and the next after.
-  void take_aboard(PeerId client);
+  void take_aboard(PeerId client, bool is_regular);
   void note_calls_aboard(PeerId client, size_t calls);
   // So many answers have come from homes.
   void note_answers(size_t count) { convoy_.note_answers(count); }

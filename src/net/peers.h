@@ -1,6 +1,6 @@
 // Who can be reached, by which link, and what was last heard from each. This is the lowest of the
-// four parts of a Transport: PacketOpener adds receiving, PacketScheduler the times for sending, and
-// Transport the sending itself.
+// four parts of a Transport: PacketOpener adds receiving, PacketScheduler the times for sending,
+// and Transport the sending itself.
 //
 // A server is dialled when there is first something for it; a client can be reached only over a
 // link that it opened.

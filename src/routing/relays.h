@@ -7,8 +7,8 @@
 // follow once the link to that one is open.
 //
 // New calls leave only when a relay has invited them (net/convoy.h). If the first relay's
-// invitation is overdue, they go to the second, for as long as that one asks sooner. So a slow relay
-// gets fewer, and a dead one none. If neither asks for long, they leave unasked.
+// invitation is overdue, they go to the second, for as long as that one asks sooner. So a slow
+// relay gets fewer, and a dead one none. If neither asks for long, they leave unasked.
 //
 // A relay that is silent for much longer than usual, while it owes answers, has *stalled*. The
 // client then uses the other until it is heard again, and sends the calls that were out once more.
@@ -94,6 +94,7 @@ class Relays {
     bool is_left = false;
     Instant boarded_at{};
     bool owes_invitation = false;
+    Instant invited_at{};
   };
 
   void take_first(PeerId relay);
