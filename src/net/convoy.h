@@ -10,7 +10,8 @@
 //
 // So a call waits once, in its client, and no queue forms on the way. The slower the relay, its
 // clients or the homes, the longer a convoy takes, and the more calls share each packet, turn and
-// sync. An answer that comes too late leaves with the next convoy, which may be one with no calls.
+// sync. An answer that comes too late leaves at the next step, if need be of a convoy with no
+// calls.
 //
 // Neither step waits for the last few. Once half have come, the rest get as long again, so a slow
 // client, home or disk holds up the others only by that much. Each step also has a fixed bound.

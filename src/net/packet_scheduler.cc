@@ -189,6 +189,9 @@ Instant PacketScheduler::move_convoy(Instant now) {
 void PacketScheduler::send_convoy() {
   for (const PeerId id : scheduled_) {
     Peer& peer = peer_for(id);
+    // Answers that missed the last return would otherwise wait for this convoy as well.
+    const bool has_late_answers = peer.address.empty() && peer.due_at == kWithConvoy;
+    if (has_late_answers) peer.due_at = peer.sent_at;
     if (peer.address.empty() || (peer.waiting.count == 0 && peer.due_at != kWithConvoy)) continue;
     RT_REACHED("relay: a convoy departed");
     take_in_waiting_calls(peer);
