@@ -31,6 +31,7 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [node-store](node-store.md) | LMDB, and surviving a damaged file |
 | [feature-levels](feature-levels.md) | Upgrading one server at a time, when replicas must change what they apply |
 | [flat-calls](flat-calls.md) | Calls on one key travel in sections, and become objects only where they must |
+| [convoys](convoys.md) | A relay asks its clients for their calls |
 | [topology](topology.md) | The planner chooses a few relays for all traffic. This replaces relays-by-price |
 | [one-plan](one-plan.md) | One objective for cuts, joins and moves, and paying for a move before it is made |
 | [window](window.md) | What a caller may have out, and when the excess is refused |

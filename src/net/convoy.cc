@@ -8,6 +8,8 @@ namespace {
 
 // Whatever misses a convoy waits for a whole one, so it pays to wait for nearly all.
 constexpr size_t kEnoughPercent = 95;
+// Of the time that the first half took. With more, slow syncs hold up reads.
+constexpr int kGracePercent = 40;
 constexpr int kGapsForClients = 2;
 constexpr int kGapsForHomes = 4;
 
@@ -26,7 +28,7 @@ Instant Convoy::next_step_at(size_t waiting_calls, Instant now) {
     due = waits_since_;
   } else if (arrived_ * 2 >= expected_) {
     half_arrived_at_ = std::min(half_arrived_at_, now);
-    due = std::min(due, half_arrived_at_ + (half_arrived_at_ - waits_since_));
+    due = std::min(due, half_arrived_at_ + (half_arrived_at_ - waits_since_) * kGracePercent / 100);
   }
   const Instant next_departure = departed_at_ + gap_;
   if (!is_away_) return std::max(due, next_departure);

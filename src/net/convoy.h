@@ -13,8 +13,9 @@
 // sync. An answer that comes too late leaves at the next step, if need be of a convoy with no
 // calls.
 //
-// Neither step waits for the last few. Once half have come, the rest get as long again, so a slow
-// client, home or disk holds up the others only by that much. Each step also has a fixed bound.
+// Neither step waits for the last few. Once half have come, the rest get two fifths as long, so a
+// slow client, home or disk holds up the others only by that much. Each step also has a fixed
+// bound.
 //
 // A convoy decides only when packets leave. No promise rests on it. See journal/convoys.md.
 #pragma once

@@ -104,7 +104,7 @@ TEST_F(ConvoyTest, ASilentClientOrHomeOnlyLengthensIt) {
   make_regulars_of_two();
   board(10);
   EXPECT_THAT(flush_after(2ms), IsEmpty());
-  ASSERT_EQ(due, clock.now() + 2ms) << "as long again as half of the clients took";
+  ASSERT_EQ(due, clock.now() + 800us) << "a part of the time that half of the clients took";
   EXPECT_THAT(flush_after(2ms), SizeIs(1));
   ASSERT_EQ(due, clock.now() + 4 * kGap);
   EXPECT_GT(flush_after(4 * kGap)[LinkId{10}].invitation(), 0);
@@ -114,7 +114,7 @@ TEST_F(ConvoyTest, ASilentClientOrHomeOnlyLengthensIt) {
   EXPECT_EQ(flush_after(2 * kGap)[LinkId{10}].replies_size(), 1);
 }
 
-TEST_F(ConvoyTest, SlowAnswersGetAsLongAgainAsHalfOfAllTook) {
+TEST_F(ConvoyTest, SlowAnswersHoldUpTheOthersOnlyBriefly) {
   board(10, 10);
   flush_after(0ms);
   answer(10, 8);
