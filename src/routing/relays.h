@@ -99,6 +99,9 @@ class Relays {
   Instant waiting_since_ = kNever;
   Duration longest_wait_{};
   bool has_stalled_ = false;
+  // The longest silence that has lately been taken for a stall and was only a long turn.
+  Duration false_alarm_{};
+  Instant forgets_false_alarm_at_{};
   // While the second has yet to answer what it was sent in the first's place: when that is overdue.
   Instant second_due_ = kNever;
   Instant went_to_second_at_{};

@@ -123,6 +123,15 @@ TEST_F(RelaysTest, ARelayThatIsAlwaysSlowSoonCountsAsSound) {
   EXPECT_LT(exchange(100, 150ms), 6);
 }
 
+TEST_F(RelaysTest, LongTurnsThatRecurAreTakenForAStallOnlyOnce) {
+  list({"a:1", "b:1"});
+  int stalls = 0;
+  for (int turn = 0; turn < 5; turn++) stalls += exchange(300, 3ms) + exchange(1, 30ms);
+  EXPECT_EQ(stalls, 1);
+  exchange(4000, 3ms);
+  EXPECT_EQ(exchange(1, 30ms), 1);
+}
+
 TEST_F(RelaysTest, RepeatsAddAtMostATenth) {
   list({"a:1", "b:1"});
   exchange(200, 1ms);
