@@ -4,6 +4,7 @@
 
 #include "base/bound.h"
 #include "base/probes.h"
+#include "net/knobs.h"
 
 namespace roamtree::net {
 namespace {
@@ -191,7 +192,7 @@ void PacketScheduler::send_convoy() {
     Peer& peer = peer_for(id);
     // Answers that missed the last return would otherwise wait for this convoy as well.
     const bool has_late_answers = peer.address.empty() && peer.due_at == kWithConvoy;
-    if (has_late_answers) peer.due_at = peer.sent_at;
+    if (has_late_answers && RT_KNOB("STRAGGLERS", 1) > 0) peer.due_at = peer.sent_at;
     if (peer.address.empty() || (peer.waiting.count == 0 && peer.due_at != kWithConvoy)) continue;
     RT_REACHED("relay: a convoy departed");
     take_in_waiting_calls(peer);
