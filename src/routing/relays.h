@@ -101,6 +101,7 @@ class Relays {
   PeerId draw_second();
   void leave_former_when_ready(Instant now);
   void judge_own_packets(Instant now);
+  Instant owes_since(const Lane& lane) const;
   void review(Lane& lane);
   bool is_present(PeerId relay) const;
   // When the second relay may be given the calls that wait for the first; or kNever.

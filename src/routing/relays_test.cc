@@ -200,6 +200,15 @@ TEST_F(InvitedClient, GivesItsCallsToTheSecondRelayWhileTheFirstIsOverdue) {
   EXPECT_EQ(board(), relays.first());
 }
 
+TEST_F(InvitedClient, FindsThatARelayHasStalledAfterAPacketWithNoInvitation) {
+  board();
+  relays.watch();
+  clock.elapsed += 1ms;
+  invite(relays.first(), 0);
+  EXPECT_NE(relays.watch(), kNever);
+  EXPECT_TRUE(stalls_after(200ms));
+}
+
 TEST_F(InvitedClient, SendsUnaskedIfNeitherRelayAsks) {
   board();
   EXPECT_GT(room_after(2 * kConvoy), 0);
