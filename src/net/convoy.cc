@@ -28,7 +28,7 @@ Instant Convoy::next_step_at(size_t waiting_calls, Instant now) {
     due = waits_since_;
   } else if (arrived_ * 2 >= expected_) {
     half_arrived_at_ = std::min(half_arrived_at_, now);
-    due = std::min(due, half_arrived_at_ + (half_arrived_at_ - waits_since_) * std::lround(RT_KNOB("AGAIN", 100)) / 100);
+    due = std::min(due, half_arrived_at_ + (half_arrived_at_ - waits_since_) * std::lround(RT_KNOB("AGAIN", 40)) / 100);
   }
   const Instant next_departure = departed_at_ + gap_;
   if (!is_away_) return std::max(due, next_departure);
