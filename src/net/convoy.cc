@@ -1,6 +1,8 @@
 #include "net/convoy.h"
+#include "net/knobs.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace roamtree::net {
@@ -21,12 +23,12 @@ bool Convoy::board(Rider& rider, bool is_regular) {
 }
 
 Instant Convoy::next_step_at(size_t waiting_calls, Instant now) {
-  Instant due = waits_since_ + (is_away_ ? kGapsForHomes : kGapsForClients) * gap_;
-  if (arrived_ * 100 >= expected_ * kEnoughPercent) {
+  Instant due = waits_since_ + std::lround(is_away_ ? RT_KNOB("HOMES_BY", kGapsForHomes) : RT_KNOB("CLIENTS_BY", kGapsForClients)) * gap_;
+  if (arrived_ * 100 >= expected_ * RT_KNOB("MOST", kEnoughPercent)) {
     due = waits_since_;
   } else if (arrived_ * 2 >= expected_) {
     half_arrived_at_ = std::min(half_arrived_at_, now);
-    due = std::min(due, half_arrived_at_ + (half_arrived_at_ - waits_since_));
+    due = std::min(due, half_arrived_at_ + (half_arrived_at_ - waits_since_) * std::lround(RT_KNOB("AGAIN", 100)) / 100);
   }
   const Instant next_departure = departed_at_ + gap_;
   if (!is_away_) return std::max(due, next_departure);
@@ -35,12 +37,16 @@ Instant Convoy::next_step_at(size_t waiting_calls, Instant now) {
 }
 
 void Convoy::depart(size_t calls, Instant now) {
+  knob_counts[0]++;
+  knob_counts[1] += arrived_ * 100 < expected_ * 90;
   is_away_ = true;
   departed_at_ = now;
   begin_waiting(calls, now);
 }
 
 void Convoy::come_back(Instant now) {
+  knob_counts[2] += arrived_ * 100 < expected_ * 90;
+  knob_counts[3] += (now - departed_at_) / 1us;
   is_away_ = false;
   number_++;
   begin_waiting(0, now);

@@ -1,4 +1,5 @@
 #include "net/event_loop.h"
+#include "net/knobs.h"
 
 #include <algorithm>
 #include <thread>
@@ -45,7 +46,7 @@ bool EventLoop::pause(Instant deadline) {
   const Instant began = clock_.now();
   if (began >= turns_.resume_at()) return true;
   const Instant until = std::min({turns_.resume_at(), network_.next_flush(), deadline});
-  if (spinner_ && spinner_->should_spin(began, turns_.times(), turns_.pace())) {
+  if (spinner_ && RT_KNOB("SPIN", 1) > 0 && spinner_->should_spin(began, turns_.times(), turns_.pace())) {
     while (clock_.now() < until) std::this_thread::yield();
   } else {
     sleep_for(until - began);
