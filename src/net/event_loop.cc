@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "net/fork_gate.h"
+#include "net/knobs.h"
 
 namespace roamtree::net {
 
@@ -45,7 +46,7 @@ bool EventLoop::pause(Instant deadline) {
   const Instant began = clock_.now();
   if (began >= turns_.resume_at()) return true;
   const Instant until = std::min({turns_.resume_at(), network_.next_flush(), deadline});
-  if (spinner_ && spinner_->should_spin(began, turns_.times(), turns_.pace())) {
+  if (spinner_ && RT_KNOB("SPIN", 1) > 0 && spinner_->should_spin(began, turns_.times(), turns_.pace())) {
     while (clock_.now() < until) std::this_thread::yield();
   } else {
     sleep_for(until - began);

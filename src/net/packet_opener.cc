@@ -14,6 +14,8 @@ namespace {
 // How long a link is still used once the wrong server has answered on it. That server passes a
 // client's calls on, so the client is served while its name stays stale.
 constexpr Duration kMisdirectedLife = 2s;
+// Longer than a convoy takes.
+constexpr Duration kConvoyMemory = 200ms;
 
 // Servers of different clusters may greet each other, and a client may ask another cluster for its
 // directory. The answer is how each learns of its mistake.
@@ -86,6 +88,8 @@ pb::Packet* PacketOpener::open(LinkId from, std::string_view bytes, Instant now)
     peer.clock.read_stamps(packet, *peer.packet_at, clock_);
   }
   if (packet.has_signal()) hear_signal(peer);
+  if (packet.in_convoy()) peer.in_convoys_until = now + kConvoyMemory;
+  if (packet.invitation() != 0) peer.invitation = packet.invitation();
   // A newer link from this peer may have come and gone. And the copies of a cloned client share an
   // ID until they notice each other, so a client is answered where it last spoke.
   const bool is_client = !address_.empty() && peer.address.empty() && packet.steady_ms() == 0;

@@ -66,6 +66,7 @@ void Peers::detach(PeerId id, LinkId link) {
   // now conclude that nothing was sent.
   if (open_link_to(peer) == link) drop_messages(peer);
   if (peer.accepted == link) peer.accepted = kNoLink;
+  peer.invitation = UINT32_MAX;
   if (peer.dialled == link) {
     peer.dialled = kNoLink;
     peer.redial_at = clock_.now() + kRedialPause;

@@ -17,6 +17,7 @@
 #include "base/network.h"
 #include "flow/path.h"
 #include "net/aliases.h"
+#include "net/convoy.h"
 #include "net/duplicate_filter.h"
 #include "net/padding.h"
 #include "net/peer_clock.h"
@@ -102,7 +103,17 @@ class Peers {
     Instant sent_at{};
     // When its packet must leave; kNever while there is nothing to send.
     Instant due_at = kNever;
+    // The same for the messages that were given time to gather, and when such last left.
+    Instant batch_due_at = kNever;
+    Instant batch_sent_at{};
+    // Whether `encoded` holds any others.
+    bool has_unbatched_fields = false;
     Instant unanswered_since = kNever;
+    // Until then, it is taken to send its calls in convoys.
+    Instant in_convoys_until{};
+    Convoy::Rider rider;
+    // How many calls this relay has asked for. One that owes no invitation takes any number.
+    uint32_t invitation = UINT32_MAX;
     // Zero unless it is a client that is short of cores.
     Duration needed_gap{};
     pb::Packet packet;

@@ -1,4 +1,5 @@
 #include "net/sender.h"
+#include "net/knobs.h"
 
 #include <pthread.h>
 
@@ -44,7 +45,7 @@ void Sender::judge(Instant now, Duration loop_busy) {
   const double share = 1.0 * (busy - std::exchange(busy_at_judgement_, busy)) /
                        (now - std::exchange(judged_at_, now));
   if (2 * std::exchange(taken_back_, 0) > std::exchange(given_, 0)) rests_until_ = now + kRest;
-  is_used_ = share >= least_share_ && now >= rests_until_ &&
+  is_used_ = RT_KNOB("SENDER", 1) > 0 && share >= least_share_ && now >= rests_until_ &&
              sched_getaffinity(0, sizeof cores_, &cores_) == 0 && CPU_COUNT(&cores_) > 1;
 }
 

@@ -48,7 +48,7 @@ class Turns {
   void stop_pacing() { pacer_.stop(); }
 
   Duration pace() const { return pacer_.pace(); }
-  void set_pace(Duration pace) { pacer_.set_pace(std::min(pace, longest_pace_)); }
+  void set_pace(Duration pace) { pacer_.set_pace(longest_pace_ == 2ms ? pace : std::min(pace, longest_pace_)); }
 
  private:
   const Duration longest_pace_;

@@ -70,6 +70,13 @@ class Relays {
   bool has_second_stalled(Instant now);
   // Takes one such repeat from the budget, if any is left.
   bool may_repeat();
+  // How many new calls may leave in this turn, through `usual`.
+  uint32_t room(Instant now) const;
+  // Call this just before the transport's flush.
+  void board(net::Transport& transport, Instant now);
+  // When there will be room at the latest.
+  Instant opens_at() const;
+  bool rides_convoys() const { return rides_; }
   // Call this after the transport's flush. Returns when `review` is next needed.
   Instant watch();
 
@@ -80,6 +87,7 @@ class Relays {
   void judge_own_packets(Instant now);
   void choose_ways();
   Duration patience() const;
+  void choose_lane();
 
   Random& random_;
   const Directory& directory_;
@@ -102,6 +110,10 @@ class Relays {
   // While the second has yet to answer what it was sent in the first's place: when that is overdue.
   Instant second_due_ = kNever;
   Instant went_to_second_at_{};
+  bool rides_ = false;
+  Instant boarded_at_{};
+  bool second_is_late_ = false;
+  bool second_has_just_stalled_ = false;
   // The attempts that have not yet paid for a repeat.
   uint64_t shipped_ = 0;
 
