@@ -192,3 +192,6 @@ All were on a machine with a load of 80 to 150.
 | The tests of `open_bugs` | Passed. One lacked a Node package, and was skipped |
 
 `crowded` has not been run. Its busy programs share the tests' session, so the two tests that allow no error may fail there as they did above.
+
+With the machine to itself, the next whole run failed 7 seeds, all from [one new wait](bugs/F10-disks-of-different-ages-and-unnamed-stores.md), and was stopped. Without that wait the whole passed on 4fdc7e07, in 1,302 s and 599 CPU minutes, from a partly warm cache.
+The stories under the address sanitizer take 176 of those minutes, and end last.

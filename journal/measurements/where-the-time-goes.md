@@ -111,3 +111,16 @@ The first two runs of 0.9.0 bore the first long run that was tried, so they may 
 Most of the rest is paid for each packet, turn and sync: 100 clients on six servers make batches of about fifteen calls. So besides cheaper calls, this shape needs fewer and fuller packets.
 
 A first attempt at the long runs was lost, since the script gave the benchmark its seconds as `65.0`. The host of that machine was also taking much of its time.
+
+## Release 0.10.0, on one machine
+
+It bears about 1.75 times what 0.8.0 does, which misses the aim of twice. [The fleet](fleet-with-flat-calls.md) has run it too. These runs are of e1801191, on one quiet machine, taking turns with 0.8.0.
+
+| `scripts/measure --row main-job`, held for 65 s | Borne, in thousands a second | Servers' µs for a call | Clients' | Packets that servers send for a call | The slowest call of an opening, in ms |
+|---|---|---|---|---|---|
+| 0.8.0 | 400 | 12.8 | 13.3 | 0.065 | 1,392 |
+| 0.10.0 | 677, 713, 713 | 7.2, 7.0, 6.6 | 5.6, 5.3, 4.9 | 0.026 to 0.030 | 1,402, 1,063, 1,377 |
+
+The other two runs of 0.8.0 were cut off after 560 s, and gave no figure. They were probably still trying lower rates; earlier it bore 328 to 372.
+By their times, two runs of 0.10.0 bore the first long run that was tried, so they may understate it. Its writes' median was 41 to 46 ms, so a longer gap has little more to give.
+At 645,000 a second, following, cold keys and checkpoints took over half of the six cores. So the store is what must become cheaper next.
