@@ -72,6 +72,11 @@ void TopologyPlanner::hear(const pb::Report& report, const pb::Directory& direct
   }
 }
 
+void TopologyPlanner::note_lost(PeerId server, const pb::Directory& directory) {
+  heard_.erase(server);
+  is_urgent_ |= std::ranges::count(directory.topology().relays(), raw(server)) != 0;
+}
+
 pb::Verdict TopologyPlanner::fix(const pb::TopologySetting& setting,
                                  const pb::Directory& directory) {
   pb::Verdict verdict;

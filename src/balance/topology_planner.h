@@ -27,6 +27,8 @@ class TopologyPlanner {
   // In every call, `directory` is the one that group 0 holds, or is about to.
   void hear(const pb::Report& report, const pb::Directory& directory, Instant now,
             pb::PlannerAdvice& advice);
+  // The link to that server has closed, so it counts as absent until it reports again.
+  void note_lost(PeerId server, const pb::Directory& directory);
   // The verdict is PENDING until a directory with this setting has been logged.
   pb::Verdict fix(const pb::TopologySetting& setting, const pb::Directory& directory);
 

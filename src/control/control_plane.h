@@ -36,6 +36,11 @@ class ControlPlane {
                routing::Directory& directory);
 
   void receive(PeerId from, const pb::ControlMessage& message);
+  // The last link to that server has closed.
+  void note_lost(PeerId server) {
+    takeovers_.note_lost(server);
+    planner_.note_lost(server);
+  }
   // May propose commands, so call it between the host's `apply` and `flush`. Returns when there is
   // next something to do.
   Instant turn();

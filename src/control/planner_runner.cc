@@ -117,6 +117,10 @@ pb::ControlMessage PlannerRunner::hear(const pb::Report& report) {
   return answer;
 }
 
+void PlannerRunner::note_lost(PeerId server) {
+  if (const pb::Directory* logged = logged_directory()) topology_->note_lost(server, *logged);
+}
+
 pb::Verdict PlannerRunner::drain(const std::string& address) {
   const pb::Directory* logged = logged_directory();
   return logged != nullptr ? planner_->requests().drain(address, *logged) : pb::Verdict();

@@ -23,6 +23,7 @@ class PlannerRunner {
   // Answers a report with the planner's advice or, if this server is not the planner, with the
   // leader of group 0 as far as it is known.
   pb::ControlMessage hear(const pb::Report& report);
+  void note_lost(PeerId server);
   pb::Verdict drain(const std::string& address);
   pb::Verdict set_replicas(int replicas);
   pb::Verdict fix_topology(const pb::TopologySetting& setting);

@@ -38,6 +38,10 @@ bool is_up_to_date(const replica::Replica& replica, PeerId peer, replica::LogInd
   });
 }
 
+bool has_silent_member(const replica::Replica& replica) {
+  return !std::ranges::all_of(replica.status().members, &raft::MemberStatus::live);
+}
+
 // Only a group of over three voters may have a second demotion to make.
 bool has_one_of_many_to_demote(const replica::Replica& replica) {
   return replica.members().size() > balance::kUsualReplicas &&
@@ -89,7 +93,7 @@ void ReplicaReconciler::tick(bool directory_is_current) {
       replica->reconfigure(assignment.members, are_apart);
     }
     if (hand_over_if_slow(*replica, assignment)) continue;
-    if (assignment.members.front() != self_) return_leadership(*replica, assignment);
+    return_leadership(*replica, assignment);
   }
 }
 
@@ -187,10 +191,30 @@ bool ReplicaReconciler::hand_over_if_slow(replica::Replica& replica, Assignment&
   return false;
 }
 
+// That is the first member. But the planner reorders no group that has lost a member, so there the
+// members themselves keep the lead off relays.
+PeerId ReplicaReconciler::wanted_leader(const replica::Replica& replica,
+                                        const Assignment& assignment) const {
+  const PeerId first = assignment.members.front();
+  const auto is_fit = [&](PeerId member) {
+    return member != self_ && !graceful_shutdown_.is_leaving(member) &&
+           !slow_server_detector_.is_too_slow(member) && is_up_to_date(replica, member);
+  };
+  const bool relays = directory_.is_relay(self_);
+  if (replica.group() != kTopGroup && (relays || directory_.is_relay(first)) &&
+      has_silent_member(replica)) {
+    if (!relays) return kNobody;
+    const auto other = std::ranges::find_if(assignment.members, [&](PeerId member) {
+      return !directory_.is_relay(member) && is_fit(member);
+    });
+    if (other != assignment.members.end()) return *other;
+  }
+  return is_fit(first) ? first : kNobody;
+}
+
 void ReplicaReconciler::return_leadership(replica::Replica& replica, Assignment& assignment) {
-  const PeerId wanted = assignment.members.front();
-  if (graceful_shutdown_.is_leaving(wanted) || slow_server_detector_.is_too_slow(wanted) ||
-      !is_up_to_date(replica, wanted)) {
+  const PeerId wanted = wanted_leader(replica, assignment);
+  if (wanted == kNobody) {
     assignment.caught_up_since = kNever;
     return;
   }
@@ -203,12 +227,14 @@ void ReplicaReconciler::return_leadership(replica::Replica& replica, Assignment&
   // else leave the group without a leader for several of the other server's long turns. But a relay
   // may be saturated just because it still leads, and it then delays all the calls of its clients.
   // A starved server is saturated by any load, so it waits only for a member that has let it down.
+  // Nor does a relay wait that stands in for a lost leader, since it has the lost relays' clients too.
   const bool is_starved = slow_server_detector_.stolen() >= balance::kStarvedShare;
   const bool is_surge =
       (slow_server_detector_.is_saturated(self_) && !directory_.is_relay(self_) && !is_starved) ||
       slow_server_detector_.is_saturated(wanted);
   const int doublings = is_surge ? kMostDoublings : assignment.recent_handovers;
-  const int delays = (1 << doublings) - (is_starved ? 1 : 0);
+  const bool is_urgent = is_starved || (directory_.is_relay(self_) && has_silent_member(replica));
+  const int delays = (1 << doublings) - (is_urgent ? 1 : 0);
   if (now - assignment.caught_up_since < settings_.hand_over_delay * delays) return;
   // The next leader would count the silence afresh.
   if (now - assignment.caught_up_since < kTimeForTwoDemotions && has_one_of_many_to_demote(replica))

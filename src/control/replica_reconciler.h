@@ -35,7 +35,7 @@ class ReplicaReconciler {
   // A group that the directory wants here.
   struct Assignment {
     std::vector<PeerId> members;
-    // Since when the wanted leader, which is the first member, has kept up with this server's log.
+    // Since when the wanted leader has kept up with this server's log.
     Instant caught_up_since = kNever;
     Instant handed_over_at{};
     int recent_handovers = 0;
@@ -52,6 +52,8 @@ class ReplicaReconciler {
   void create_replicas();
   bool may_found(const pb::Directory::Group& group) const;
   bool hand_over_if_slow(replica::Replica& replica, Assignment& assignment);
+  // The member that should lead in this server's place, or kNobody.
+  PeerId wanted_leader(const replica::Replica& replica, const Assignment& assignment) const;
   void return_leadership(replica::Replica& replica, Assignment& assignment);
 
   const ControlSettings& settings_;

@@ -41,6 +41,12 @@ BeatWatch::Verdict BeatWatch::review(Instant heard_at, Duration least_patience, 
     patience_ = std::max(patience_, kSilencesOfPatience * longest_silence_);
     deadline_ = steadiness_ >= kSteadyBeat ? heard_at + patience_ : kNever;
   }
+  if (std::exchange(has_link_closed_, false) && deadline_ != kNever) {
+    stage_ = Stage::kProbed;
+    cut_off_after_ = heard_at;
+    patience_ = kLeastPatience;
+    deadline_ = std::max(now, heard_at + patience_);
+  }
   if (now < deadline_) return Verdict::kNothing;
   // If this turn is late, the stall may have been this server's own.
   if (stage_ == Stage::kListening || now > deadline_ + patience_ / 2) {
@@ -102,7 +108,9 @@ Instant Takeovers::turn(Instant now) {
     if (!leads) continue;
     wake = std::min(wake, watch.deadline());
     if (verdict == BeatWatch::Verdict::kNothing) continue;
-    if (transport_.signal_of(server).congested || transport_.meter().signal().congested) continue;
+    const bool is_congested =
+        transport_.signal_of(server).congested || transport_.meter().signal().congested;
+    if (is_congested && !watch.was_cut_off()) continue;
     if (verdict == BeatWatch::Verdict::kProbe) {
       routing::probe(server, directory_, transport_);
     } else if (transport_.time_since_transfer(server) >= watch.patience()) {
@@ -113,6 +121,11 @@ Instant Takeovers::turn(Instant now) {
     return entry.second.may_be_forgotten(now) && std::ranges::count(leaders, entry.first) == 0;
   });
   return wake;
+}
+
+void Takeovers::note_lost(PeerId server) {
+  if (const auto watch = watches_.find(server); watch != watches_.end())
+    watch->second.note_closed_link();
 }
 
 Duration Takeovers::least_patience_with(PeerId leader) const {

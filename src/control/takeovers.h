@@ -2,7 +2,7 @@
 // timeout takes hundreds. This is done only while the cluster has relays.
 //
 //  1. A busy leader's packets come at a steady beat. A follower that misses the beat probes it.
-//  2. If the probe goes unanswered too, the follower begins a *takeover* of that server's groups:
+//  2. If the probe goes unanswered too, or the link closes, the follower begins a *takeover* of that server's groups:
 //     a pre-vote that other voters may grant within the lease, if they have not heard the server
 //     either. A leader that has lost only one follower calls on the others (raft/hedge.h), so
 //     they refuse.
@@ -37,6 +37,10 @@ class BeatWatch {
   Verdict review(Instant heard_at, Duration least_patience, Duration round_trip, Instant now);
   // If the server is replaced while it is silent, that is a takeover, whichever follower began it.
   void note_role(bool leads, Instant now);
+  // A process that has died needs neither a probe nor patience.
+  void note_closed_link() { has_link_closed_ = true; }
+  // Whether nothing has come since then.
+  bool was_cut_off() const { return cut_off_after_ == heard_at_; }
   Instant deadline() const { return deadline_; }
   // The silence that brings a probe.
   Duration patience() const { return patience_; }
@@ -50,7 +54,10 @@ class BeatWatch {
 
   Stage stage_ = Stage::kListening;
   bool leads_ = true;
+  // Since the last review.
+  bool has_link_closed_ = false;
   Instant heard_at_{};
+  Instant cut_off_after_ = kNever;
   Instant deadline_ = kNever;
   Duration patience_{};
   Duration longest_silence_{};
@@ -68,6 +75,8 @@ class Takeovers {
 
   // Call this in every turn, before the host's flush. Returns when it is next needed.
   Instant turn(Instant now);
+  // The last link to that server has closed.
+  void note_lost(PeerId server);
   // At a relay.
   void receive(const pb::TopologyNotice& notice);
   // How often this server has found a leader stalled.

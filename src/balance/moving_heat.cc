@@ -1,0 +1,70 @@
+#include "balance/moving_heat.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+namespace roamtree::balance {
+namespace {
+
+// Heat has passed a key when less than this share of it is left behind.
+constexpr float kShareLeftBehind = 0.1F;
+// Heat that takes longer to pass its middle stays long enough for a move to pay. Once it is known
+// to be moving it gets the second time, since a backlog makes it seem slow.
+constexpr Duration kQuickPass = 450ms;
+constexpr Duration kPassOfBacklog = 2s;
+
+absl::btree_map<GroupId, const Situation::Branch*> busiest_branches(const Situation& situation) {
+  absl::btree_map<GroupId, const Situation::Branch*> busiest;
+  for (const Situation::Branch& branch : situation.branches) {
+    const auto known = busiest.find(branch.group);
+    const float to_beat =
+        known == busiest.end() ? kNegligibleWork : situation.heat.work_within(known->second->range);
+    if (situation.heat.work_within(branch.range) > to_beat) busiest[branch.group] = &branch;
+  }
+  return busiest;
+}
+
+}  // namespace
+
+// One pass is only a jump, such as an opening.
+bool MovingHeat::Track::is_moving() const { return std::abs(passes) > 1; }
+
+void MovingHeat::Track::follow(const Heat& heat, const KeyRange& range, Instant now) {
+  const auto is_left = [&](const KeyRange& behind) {
+    return heat.work_within(behind) < kShareLeftBehind * heat.work_within(range);
+  };
+  if (!range.contains(middle)) {
+    passes = 0;
+  } else if (is_left({range.low, successor_of(middle)})) {
+    passes = std::clamp(passes + 1, 1, 2);
+  } else if (is_left({middle, range.high})) {
+    passes = std::clamp(passes - 1, -2, -1);
+  } else if (now - since > (is_moving() ? kPassOfBacklog : kQuickPass)) {
+    passes = 0;
+  } else {
+    return;
+  }
+  middle = heat.middle_of(range);
+  since = now;
+}
+
+void MovingHeat::note(const Situation& situation, Instant now) {
+  for (const auto& [group, branch] : busiest_branches(situation)) {
+    const auto [track, is_new] =
+        tracks_.try_emplace(group, Track{situation.heat.middle_of(branch->range), now});
+    if (!is_new) track->second.follow(situation.heat, branch->range, now);
+  }
+  absl::erase_if(tracks_,
+                 [&](const auto& track) { return now - track.second.since > kPassOfBacklog; });
+}
+
+void MovingHeat::leave_out(Situation& situation) const {
+  std::erase_if(situation.pieces, [&](const Situation::Piece& piece) {
+    const Situation::Branch& branch = situation.branches[piece.branch];
+    const auto track = tracks_.find(branch.group);
+    return track != tracks_.end() && track->second.is_moving() &&
+           branch.range.contains(track->second.middle);
+  });
+}
+
+}  // namespace roamtree::balance
