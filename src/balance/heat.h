@@ -24,7 +24,7 @@ class Heat {
   KeyRange span_within(const KeyRange& range) const { return work_.span_within(range); }
   // The key that has half of the range's work on each side. The range must have some.
   const std::string& middle_of(const KeyRange& range) const;
-  // The work of the scans that would cross a boundary at this key.
+  // The work that a boundary at this key would add, for the scans that would cross it.
   float work_crossing(const std::string& key) const;
 
  private:

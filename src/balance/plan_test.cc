@@ -245,6 +245,26 @@ TEST_F(PlanTest, ASurgeIsDealtOutWideEnoughForTwiceItsEstimate) {
   }
 }
 
+TEST_F(PlanTest, ASurgeOfFourTimesItsEstimateSaturatesNobodyWhileOthersHaveRoom) {
+  add_servers(20, 0.2F);
+  add_servers(20, 0.5F);
+  const std::vector<Move> moves = deal_out(sample(1.5F, evenly_over(220)), settings).moves;
+  EXPECT_GE(targets_of(moves).size(), 25U);
+  const Situation truth = sample(6, evenly_over(220));
+  for (const PeerId target : targets_of(moves)) EXPECT_LT(load_after(moves, truth, target), 0.9F);
+}
+
+TEST_F(PlanTest, ASurgeIsNotCutWhereItsHottestScansGoOn) {
+  add_servers(40, 0.2F);
+  is_crossed = [](uint64_t leaf) { return leaf == 1101; };
+  const Situation situation =
+      sample(6, [&](Duration) { return random.chance(0.15) ? 1100 : 1000 + random.below(220); });
+  const std::vector<Move> moves = deal_out(situation, settings).moves;
+  ASSERT_GT(moves.size(), 20U);
+  for (const Move& move : moves)
+    EXPECT_EQ(move.range.contains(key(1100)), move.range.contains(key(1101)));
+}
+
 TEST_F(PlanTest, ASurgeIsNotCutIntoCrumbs) {
   add_servers(40, 0.05F);
   Situation again = sample(1.2F, evenly_over(40));

@@ -220,7 +220,8 @@ void ReplicaReconciler::return_leadership(replica::Replica& replica, Assignment&
   }
   const Instant now = clock_.now();
   assignment.caught_up_since = std::min(assignment.caught_up_since, now);
-  if (now - assignment.handed_over_at > settings_.hand_over_delay * (2 << kMostDoublings)) {
+  if (wanted != assignment.handed_to ||
+      now - assignment.handed_over_at > settings_.hand_over_delay * (2 << kMostDoublings)) {
     assignment.recent_handovers = 0;
   }
   // A hand-over in the middle of a surge would send every request that waits here round again, or
@@ -241,6 +242,7 @@ void ReplicaReconciler::return_leadership(replica::Replica& replica, Assignment&
     return;
   if (!replica.transfer_leadership(wanted)) return;
   RT_REACHED("control: leadership was returned to the wanted leader");
+  assignment.handed_to = wanted;
   assignment.handed_over_at = now;
   assignment.recent_handovers = std::min(assignment.recent_handovers + 1, kMostDoublings);
 }

@@ -37,6 +37,7 @@ class ReplicaReconciler {
     std::vector<PeerId> members;
     // Since when the wanted leader has kept up with this server's log.
     Instant caught_up_since = kNever;
+    PeerId handed_to = kNobody;
     Instant handed_over_at{};
     int recent_handovers = 0;
     Instant may_hand_over_at{};

@@ -14,8 +14,9 @@ constexpr size_t kSliversPerNode = 3;
 // slice.
 constexpr float kWidestGap = 0.25F;
 
-// A take that meets a boundary makes one more logged visit, and frees its first home of none.
-constexpr float kVisitsPerCutTake = 2;
+// A scan or a take that meets a boundary leaves its batch, and travels on by itself. That adds this
+// many times its own work (journal/openings.md).
+constexpr float kWorkOfCrossing = 3;
 
 // A sample, and where it fell in the tree.
 struct Hit {
@@ -77,11 +78,9 @@ std::vector<Hit> locate(const Home& home, const balance::Round& round, Situation
     }
     situation.heat.add(hit.key, hit.work);
     hit.is_take = sample.scan && sample.is_write;
-    if (hit.is_take) {
-      situation.heat.add_crossing(crossed_by_take(sample), kVisitsPerCutTake * hit.work);
-    } else if (sample.scan) {
-      situation.heat.add_crossing(crossed_by(sample, *leaf), hit.work);
-    }
+    if (!sample.scan) continue;
+    situation.heat.add_crossing(hit.is_take ? crossed_by_take(sample) : crossed_by(sample, *leaf),
+                                kWorkOfCrossing * hit.work);
   }
   std::ranges::stable_sort(hits, {}, &Hit::key);
   return hits;
