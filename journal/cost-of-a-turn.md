@@ -45,7 +45,7 @@ In two pairs of runs with 10 relays, it saved 6% of the segments and 13% of the 
 
 ## Keeping the core
 
-On a fleet, stolen time is mostly a short delay in each waking of an idle core. So a loop may [yield through its pauses](../src/net/spinner.h) instead of sleeping.
+On a fleet, stolen time is mostly a short delay in each waking of an idle core. So a loop may yield through its pauses instead of sleeping.
 A fleet of 100 machines switched between these ways every 3 s within one run. The figures are the medians of the seconds' p99, in ms. The floor's was 43.
 
 | | 2.5M | 4.5M |

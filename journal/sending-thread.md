@@ -1,6 +1,6 @@
 # A second thread that sends
 
-**Decision.** While a server's loop would be over 60% busy, [another thread](../src/net/sender.h) encrypts and writes its packets. It is woken once in a turn.
+**Decision.** While a server's loop would be over 60% busy, another thread encrypts and writes its packets. It is woken once in a turn.
 Four relays at 400,000 operations a second each then had a p99 of 46 ms, and 1,188 without it.
 It takes only an eighth off the loop, and adds a seventh to a fifth to the process's CPU, so it is not used sooner.
 A process that is confined to one core, or to one core's time, never uses it. If the thread gets no core, the loop takes the work back.
@@ -13,7 +13,7 @@ The fleet's relays were also busy for 0.90 of the time with only 0.68 of CPU, on
 
 ## The design
 
-- The loop frames a packet as before, and leaves the bytes in the link's [outlet](../src/net/outlet.h). It does so only if nothing else waits there, so order needs no further rule, and a link with a backlog is written by the loop.
+- The loop frames a packet as before, and leaves the bytes in the link's outlet. It does so only if nothing else waits there, so order needs no further rule, and a link with a backlog is written by the loop.
 - OpenSSL's session serves both directions, so it has a lock. That is never held across a system call, since that is where the thread is likeliest to lose its core.
 - The loop never waits for a write, except to close its link. After 1.5 ms it writes whatever the thread has not begun. If that is most of the writes, it does without the thread for a second.
 - The thread may run on any of the loop's cores but the one that the loop is on. This was added by argument, from the fleet's figures above, and not measured alone.

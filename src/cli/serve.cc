@@ -122,10 +122,6 @@ net::LoopSettings loop_settings(const ServeRequest& request) {
   if (request.rtt_ms) settings.links.round_trip = from_ms(*request.rtt_ms);
   settings.links.tls = load_tls_of_service(request.credentials, Role::kServer);
   settings.links.spares_descriptors = true;
-  // Each of these saves a call time, but costs the process more CPU.
-  const double cores = cpu_quota();
-  if (cores > 1) settings.links.sender_above = net::Sender::kUsualShare;
-  settings.may_spin = cores >= 2;
   // So that one host cannot take all the descriptors that clients may have.
   size_t& per_host = settings.links.per_host.max_links;
   per_host = std::min(per_host, net::descriptor_limit() / 2);

@@ -114,7 +114,7 @@ Duration SlowServerDetector::measure_wait(Instant due, Instant last_turn, Instan
   const double cpu_seconds = settings_.cpu_seconds();
   const double used = cpu_seconds - std::exchange(cpu_seconds_, cpu_seconds);
   const double passed = (now - std::exchange(ticked_at_, now)) / 1.0s;
-  // A process also uses a whole core by spinning between its turns (net/spinner.h).
+  // The process's other threads may use a whole core while its loop is idle.
   if (used >= kSaturatedShare * passed && transport_.meter().signal().busy >= kSaturatedShare) {
     saturated_until_tick_ = ticks_ + kSaturatedTicks;
   }

@@ -1,7 +1,6 @@
 #include "net/event_loop.h"
 
 #include <algorithm>
-#include <thread>
 #include <utility>
 
 #include "net/fork_gate.h"
@@ -9,9 +8,7 @@
 namespace roamtree::net {
 
 EventLoop::EventLoop(const LoopSettings& settings)
-    : turns_(settings.pace), network_(settings.links, clock_, poller_, turns_) {
-  if (settings.may_spin) spinner_.emplace();
-}
+    : turns_(settings.pace), network_(settings.links, clock_, poller_, turns_) {}
 
 void EventLoop::post(Task task) {
   {
@@ -36,7 +33,6 @@ void EventLoop::run_until(Process& process, Instant deadline) {
     network_.flush();
     turns_.note_work(start, clock_.now());
   } while (!stopping_.exchange(false) && clock_.now() < deadline);
-  network_.finish_writes();
 }
 
 // Returns whether the pause, if any, is over. Delayed frames interrupt it, so as to leave on time.
@@ -45,11 +41,7 @@ bool EventLoop::pause(Instant deadline) {
   const Instant began = clock_.now();
   if (began >= turns_.resume_at()) return true;
   const Instant until = std::min({turns_.resume_at(), network_.next_flush(), deadline});
-  if (spinner_ && spinner_->should_spin(began, turns_.times(), turns_.pace())) {
-    while (clock_.now() < until) std::this_thread::yield();
-  } else {
-    sleep_for(until - began);
-  }
+  sleep_for(until - began);
   // A turn taken at the deadline would just miss the work that the caller is about to bring.
   const Instant now = clock_.now();
   if (until > began) note_wake_up(until, now);

@@ -9,12 +9,10 @@
 
 #include <atomic>
 #include <mutex>
-#include <optional>
 #include <vector>
 
 #include "base/network.h"
 #include "net/poller.h"
-#include "net/spinner.h"
 #include "net/system_clock.h"
 #include "net/tcp_network.h"
 #include "net/turns.h"
@@ -25,8 +23,6 @@ struct LoopSettings {
   // Under load, turns begin at most this far apart, and timers may be as late. Zero never pauses.
   Duration pace = 2ms;
   LinkSettings links;
-  // See net/spinner.h.
-  bool may_spin = false;
 };
 
 class EventLoop final : private Turns::Inputs {
@@ -78,7 +74,6 @@ class EventLoop final : private Turns::Inputs {
   Poller poller_;
   Turns turns_;
   TcpNetwork network_;
-  std::optional<Spinner> spinner_;
 
   std::mutex mutex_;
   std::vector<Task> posted_;

@@ -95,14 +95,13 @@ TEST_P(EitherWay, CarriesPacketsOfEverySizeInOrder) {
   EXPECT_EQ(client.network.backlog(link), 0);
 }
 
-TEST_P(EitherWay, CarriesPacketsInOrderThroughTheSendersThread) {
-  settings.links.sender_above = 0;
+TEST_P(EitherWay, CarriesPacketsInOrderWhenTheSocketFills) {
   const Echo echo(settings);
   Recorder client(settings);
   const LinkId link = client.network.dial(echo.address.to_string());
   const Instant end = client.loop.clock().now() + 300ms;
   for (size_t round = 0; round < 20 || client.loop.clock().now() < end; round++) {
-    // One of them is too large for that thread, and for the socket.
+    // One of them is too large for the socket.
     std::vector<std::string> sent;
     for (size_t count = 0; count < 50; count++) {
       sent.emplace_back(count == round % 200 ? 8 << 20 : count * 500, static_cast<char>(count));
@@ -112,7 +111,6 @@ TEST_P(EitherWay, CarriesPacketsInOrderThroughTheSendersThread) {
     client.run_until([&] { return client.packets.size() == sent.size(); });
     ASSERT_TRUE(std::exchange(client.packets, {}) == sent);
   }
-  EXPECT_EQ(client.network.writes_by_sender() > 0, std::thread::hardware_concurrency() > 1);
 }
 
 // Takes longer over a "costly" packet than clients have in a whole turn.

@@ -16,8 +16,6 @@
 #include "base/clock.h"
 #include "net/frame.h"
 #include "net/handshake_worker.h"
-#include "net/outlet.h"
-#include "net/sender.h"
 #include "net/socket.h"
 #include "net/tls.h"
 
@@ -34,8 +32,6 @@ class Outbox {
   std::string_view due(Instant now);
   // Drops the first `bytes` of the due bytes, which have been written.
   void consume(size_t bytes);
-  // Removes all the due bytes, and returns them.
-  std::string take_due();
 
   // When more will fall due, or kNever.
   Instant next_release() const { return holds_.empty() ? kNever : holds_.front().until; }
@@ -61,9 +57,6 @@ class Link {
  public:
   // `peer` is the other end's address. `delay` is how long this side wants each frame held.
   Link(std::string peer, Duration delay) : peer_(std::move(peer)), delay_(delay) {}
-  Link(Link&&) = default;
-  Link& operator=(Link&&) = delete;
-  ~Link();
 
   // `tls` is null for a link in the clear.
   void attach_dialled(Descriptor socket, const TlsContext* tls);
@@ -88,14 +81,10 @@ class Link {
   void enqueue(std::string_view start, std::string_view rest) { outbox_.add(start, rest); }
   // Only before the first packet has been written.
   Outbox exchange_outbox(Outbox outbox) { return std::exchange(outbox_, std::move(outbox)); }
-  // Writes what is due, or leaves that to `sender` unless it is null. Returns when to call again,
-  // or kNever.
-  Instant write(Instant now, Sender* sender);
+  // Writes what is due. Returns when more falls due, or kNever.
+  Instant write(Instant now);
   size_t arriving_bytes() const { return reader_.gathered_bytes(); }
-  size_t backlog() const {
-    if (outlet_) return outbox_.size() + outlet_->backlog();
-    return outbox_.size() + (tls_ ? tls_->output().size() : 0);
-  }
+  size_t backlog() const { return outbox_.size() + (tls_ ? tls_->output().size() : 0); }
   // The part of the backlog that only awaits the link's delay, and so stands for bytes on the wire.
   size_t delayed_bytes() const { return delay_ > 0ns ? outbox_.delayed() : 0; }
   // The memory that the peer makes this side keep, by not reading or by not finishing a frame.
@@ -120,7 +109,7 @@ class Link {
   std::optional<std::string_view> receive(std::span<char> buffer);
   bool read_encrypted(std::span<char> buffer);
   void note_decrypted(std::string_view bytes);
-  void note_failed_write();
+  void write_encrypted(Instant now);
   bool transmit_encrypted();
   void greet();
   void note_greeting(const Greeting& greeting);
@@ -136,8 +125,6 @@ class Link {
   std::unique_ptr<HandshakeWorker::Step> step_;
   FrameReader reader_;
   Outbox outbox_;
-  // Null until the first write after the greetings.
-  std::shared_ptr<Outlet> outlet_;
   bool accepted_ = false;
   bool has_sent_ = false;
   bool greeted_ = false;

@@ -46,9 +46,7 @@ TcpNetwork::TcpNetwork(const LinkSettings& settings, const Clock& clock, Poller&
         const std::scoped_lock lock(resolved_mutex_);
         resolved_.push_back({address.to_string(), endpoint});
         poller_.wake();
-      }) {
-  if (settings.sender_above) sender_ = std::make_unique<Sender>(clock, *settings.sender_above);
-}
+      }) {}
 
 std::optional<std::string> TcpNetwork::listen(const std::string& address) {
   auto listener = listen_on(address);
@@ -239,11 +237,10 @@ size_t TcpNetwork::deliver_favoured(Process& process) {
 void TcpNetwork::flush() {
   const Instant now = clock_.now();
   next_flush_ = kNever;
-  Sender* sender = sender_ && sender_->begin(now, turns_.times().busy) ? sender_.get() : nullptr;
   std::erase_if(writable_, [&](LinkId link) {
     Slot* slot = find(link);
     if (slot == nullptr) return true;
-    const Instant again = slot->link.write(now, sender);
+    const Instant again = slot->link.write(now);
     enforce_quota(*slot);
     if (slot->link.is_broken()) failed_.push_back(link);
     next_flush_ = std::min(next_flush_, again);
@@ -251,12 +248,7 @@ void TcpNetwork::flush() {
     slot->writable = again != kNever;
     return !slot->writable;
   });
-  if (sender != nullptr) sender->start(now);
   closed_.clear();
-}
-
-void TcpNetwork::finish_writes() {
-  if (sender_) sender_->take_back();
 }
 
 Instant TcpNetwork::next_delivery() const {

@@ -64,9 +64,6 @@ struct LinkSettings {
   // Whether a link that was dialled is reset when it closes, also by the death of the process.
   // Otherwise the kernel would go on sending the writes of a client that has left.
   bool resets_at_close = false;
-  // If this is set, a second thread writes the packets while the loop would otherwise be busy for
-  // this share of its time (net/sender.h).
-  std::optional<double> sender_above;
 
   // Null for links in the clear.
   std::shared_ptr<const TlsContext> tls;
@@ -112,9 +109,6 @@ class TcpNetwork final : public Network {
   bool favours_any() const { return favours_any_; }
   // Writes once to each link that has something due.
   void flush();
-  // Writes whatever `flush` has left to the sender's thread, unless that has begun it.
-  void finish_writes();
-  uint64_t writes_by_sender() const { return sender_ ? sender_->writes() : 0; }
 
   // When to call deliver and flush next, even if the poller reports nothing.
   Instant next_delivery() const;
@@ -208,7 +202,6 @@ class TcpNetwork final : public Network {
   RedialBackoff backoff_;
   // Null unless it listens with TLS. It outlives the links, which may have steps in it.
   std::unique_ptr<HandshakeWorker> worker_;
-  std::unique_ptr<Sender> sender_;
   absl::flat_hash_map<LinkId, std::unique_ptr<Slot>> slots_;
   uint64_t last_link_ = 0;
   // These may name links that are gone.

@@ -77,7 +77,6 @@ class TlsSession {
 
   std::string_view output() const { return output_; }
   void consume_output(size_t bytes);
-  std::string take_output() { return std::exchange(output_, {}); }
 
   // Whether it has ever had output. An acceptor has none until it has worked on a hello.
   bool has_spoken() const { return has_spoken_; }
