@@ -1,5 +1,8 @@
 # A second thread that sends
 
+**The thread and [the spinner](cost-of-a-turn.md#keeping-the-core) are gone since 0.11.0.** With flat calls, [a fleet](measurements/fleet-with-flat-calls.md) spent a quarter less without them, and was no slower.
+[The last section](#without-both) has the check on one machine. The rest is the design as it was.
+
 **Decision.** While a server's loop would be over 60% busy, another thread encrypts and writes its packets. It is woken once in a turn.
 Four relays at 400,000 operations a second each then had a p99 of 46 ms, and 1,188 without it.
 It takes only an eighth off the loop, and adds a seventh to a fifth to the process's CPU, so it is not used sooner.
@@ -38,3 +41,19 @@ We had expected a quarter off the loop. It still copies each packet for the inje
 ## What was not built
 
 **Reading ahead on the same thread.** `recv` and decrypting are about an eighth of a dense relay. But a turn reads in three stages, and the thread would have to be woken for each, while the loop could be reading by itself.
+
+## Without both
+
+Three servers shared six cores, with TLS and their data in memory. All were relays, with a gap of 5 ms and a round trip of 2. The runs were of 2 or 3 s, in the order with, without, without, with, and the rest of the machine was full of compilers.
+
+| Calls a second | | Servers' µs a call | p50, ms | p99, ms |
+|---|---|---|---|---|
+| 600,000 | With both | 5.2, 5.4 | 17.8, 18.8 | 27, 32 |
+| | Without | 3.5, 3.3 | 19.1, 19.4 | 29, 30 |
+| 1,100,000, about their capacity | With both | 2.8, 2.8 | 161, 60 | Timed out, 195 |
+| | Without | 3.0, 2.6 | 296, 46 | Timed out, 139 |
+| 500, from one client, with no relays or delay | With both | 604, 724 | 1.2, 1.5 | 2.1, 3.3 |
+| | Without | 740, 802 | 1.5, 1.7 | 3.1, 3.1 |
+
+So they cost a third of the servers' time below saturation, for about 1 ms of the median, and bought no capacity that showed through the noise.
+Neither ran in an idle server, so the last two rows show that noise. A first series, with data on a disk that others were using, collapsed with both builds and was discarded.
