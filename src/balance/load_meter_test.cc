@@ -93,6 +93,18 @@ TEST_F(LoadMeterTest, SeesASurgeInAServerThatMostlyFollowsAndRelays) {
   EXPECT_TRUE(meter.last_round().is_surge);
 }
 
+TEST_F(LoadMeterTest, SeesASurgeInAQueueThatStandsButNotInOneThatDrains) {
+  serve(3s, 90);
+  EXPECT_FALSE(meter.last_round().is_surge);
+  signal.busy = 1;
+  signal.queue = 10ms;
+  serve(100ms, 90);
+  EXPECT_TRUE(meter.last_round().is_surge);
+  EXPECT_GT(load(), 1);
+  serve(100ms, 40);
+  EXPECT_FALSE(meter.last_round().is_surge);
+}
+
 TEST_F(LoadMeterTest, CountsTimeThatTheHostTakes) {
   planner_advice.mutable_own()->set_unusual_theft(0.3F);
   serve(3s, 20);

@@ -228,7 +228,8 @@ void ReplicaReconciler::return_leadership(replica::Replica& replica, Assignment&
   // else leave the group without a leader for several of the other server's long turns. But a relay
   // may be saturated just because it still leads, and it then delays all the calls of its clients.
   // A starved server is saturated by any load, so it waits only for a member that has let it down.
-  // Nor does a relay wait that stands in for a lost leader, since it has the lost relays' clients too.
+  // Nor does a relay wait that stands in for a lost leader, since it has the lost relays' clients
+  // too.
   const bool is_starved = slow_server_detector_.stolen() >= balance::kStarvedShare;
   const bool is_surge =
       (slow_server_detector_.is_saturated(self_) && !directory_.is_relay(self_) && !is_starved) ||

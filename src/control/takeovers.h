@@ -2,7 +2,8 @@
 // timeout takes hundreds. This is done only while the cluster has relays.
 //
 //  1. A busy leader's packets come at a steady beat. A follower that misses the beat probes it.
-//  2. If the probe goes unanswered too, or the link closes, the follower begins a *takeover* of that server's groups:
+//  2. If the probe goes unanswered too, or the link closes, the follower begins a *takeover* of
+//  that server's groups:
 //     a pre-vote that other voters may grant within the lease, if they have not heard the server
 //     either. A leader that has lost only one follower calls on the others (raft/hedge.h), so
 //     they refuse.
