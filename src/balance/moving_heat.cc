@@ -33,18 +33,21 @@ void MovingHeat::Track::follow(const Heat& heat, const KeyRange& range, Instant 
   const auto is_left = [&](const KeyRange& behind) {
     return heat.work_within(behind) < kShareLeftBehind * heat.work_within(range);
   };
+  const std::string& present = heat.middle_of(range);
+  const bool is_late = is_moving() && (start < present) == (present < middle);
   if (!range.contains(middle)) {
     passes = 0;
-  } else if (is_left({range.low, successor_of(middle)})) {
+  } else if (!is_late && is_left({range.low, successor_of(middle)})) {
     passes = std::clamp(passes + 1, 1, 2);
-  } else if (is_left({middle, range.high})) {
+  } else if (!is_late && is_left({middle, range.high})) {
     passes = std::clamp(passes - 1, -2, -1);
   } else if (now - since > (is_moving() ? kPassOfBacklog : kQuickPass)) {
     passes = 0;
   } else {
     return;
   }
-  middle = heat.middle_of(range);
+  if (!is_moving()) start = middle;
+  middle = present;
   since = now;
 }
 

@@ -31,6 +31,8 @@ class MovingHeat {
     Instant since{};
     // How many times running it has passed its middle: upwards if positive, or else downwards.
     int passes = 0;
+    // Its middle before the first of those. Calls that are late fall between the two.
+    std::string start;
 
     void follow(const Heat& heat, const KeyRange& range, Instant now);
     bool is_moving() const;

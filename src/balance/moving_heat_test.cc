@@ -56,6 +56,12 @@ TEST_F(MovingHeatTest, SoIsOneThatGrowsDownwards) {
   EXPECT_EQ(share_of_rounds_open(10s, down), 0);
 }
 
+TEST_F(MovingHeatTest, ARoundOfLateCallsIsStillTheTailButAnOpeningBehindItIsNot) {
+  share_of_rounds_open(1s, [](uint64_t ms) { return 100'000 + 10 * ms; });
+  EXPECT_EQ(share_of_rounds_open(60ms, staying_at(105'000)), 0);
+  EXPECT_EQ(share_of_rounds_open(60ms, staying_at(50'000)), 1);
+}
+
 TEST_F(MovingHeatTest, HeatThatStaysOrJumpsOnceASecondIsNot) {
   for (uint64_t jump = 0; jump < 5; jump++)
     EXPECT_EQ(share_of_rounds_open(1s, staying_at(5000 * jump)), 1);

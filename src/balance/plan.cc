@@ -69,8 +69,9 @@ class Outcome {
     const float crossing =
         crossing_added(move.low, move.range.low) + crossing_added(move.high, move.range.high);
     crossing_ += crossing;
-    add(situation_.self().id, -work);
-    add(move.target.server, std::max(0.0F, work + crossing));
+    const float passing_on = std::max(0.0F, crossing / 2);
+    add(situation_.self().id, passing_on - work);
+    add(move.target.server, std::max(0.0F, work + crossing - passing_on));
   }
   void add(PeerId home, float work) {
     changes_[home].led += work;
