@@ -153,6 +153,9 @@ inline constexpr FeatureLevel kArrivalsInStreams{7};
 // A caller may have a range spread before its traffic comes (home/move/preparer.h).
 inline constexpr FeatureLevel kForecasts{6};
 
+// A server sends on flat calls that were meant for another (home/forwarder.h).
+inline constexpr FeatureLevel kForwardedSections{10};
+
 // A large store keeps its nodes' fingerprints on disk (store/fingerprint_table.h).
 inline constexpr FeatureLevel kSavedFingerprints{6};
 // Node stores are page files, and not LMDB's (store/pages/page_file.h).

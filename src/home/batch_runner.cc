@@ -33,12 +33,11 @@ size_t rows_of(const net::FlatCall& call) {
   return call.limit != 0 ? call.limit : kUsualRows;
 }
 
+// A continuation waits for half of its timeout, so the time that it has waited counts twice.
 pb::Continuation inflated(const ArrivedCalls& from, std::string_view bytes, Instant now) {
   pb::Continuation continuation;
   inflate(from, bytes, continuation);
-  const auto waited_ms = static_cast<uint64_t>(std::max(now - from.at, Duration{}) / 1ms);
-  const uint64_t timeout_ms = continuation.timeout_ms();
-  continuation.set_timeout_ms(timeout_ms - std::min(waited_ms, timeout_ms / 2));
+  continuation.set_timeout_ms(timeout_left_ms(from, 2 * (now - from.at)));
   return continuation;
 }
 
@@ -63,10 +62,8 @@ void BatchRunner::find_branches(std::span<BatchedCall> calls, tree::Descent* des
     BatchedCall& call = calls[index];
     call.owned = branches[index];
     if (!may_pass(call)) [[unlikely]] {
-      flat_in_a_row_ = 0;
       call.owned = nullptr;
       descents[index] = {};
-      to_inflate_.push_back({call.from, call.bytes});
       continue;
     }
     descents[index] = {.source = positions[index].before ? nullptr : &parts_.leadership.nodes(),
@@ -78,10 +75,56 @@ void BatchRunner::find_branches(std::span<BatchedCall> calls, tree::Descent* des
 
 bool BatchRunner::may_pass(const BatchedCall& call) {
   const Era least = std::max(call.from->section.header.era, parts_.transport.era());
-  return (call.flat.is_write() ? open_.to_writes : open_.to_reads) && call.owned != nullptr &&
-         !call.owned->sealed_for && !holds_keys_from_before(least, parts_.leadership.group()) &&
-         (open_.to_all_keys || !parts_.gates.is_being_moved(call.flat.position())) &&
-         !kMostFlatInARow.is_reached_by(flat_in_a_row_++);
+  const bool is_sealed = call.owned != nullptr && call.owned->sealed_for;
+  const uint64_t move =
+      open_.to_all_keys
+          ? 0
+          : parts_.mover.holder_of(call.flat.position(), is_sealed || call.flat.is_write());
+  const bool may_stay_flat = !holds_keys_from_before(least, parts_.leadership.group()) &&
+                             !kMostFlatInARow.is_reached_by(flat_in_a_row_++);
+  if (may_stay_flat) [[likely]] {
+    if (!open_.may_serve || move != 0) {
+      hold(call, open_.may_serve ? move : kCannotServe);
+      return false;
+    }
+    if (call.owned != nullptr && !is_sealed) {
+      if (call.flat.is_write() ? open_.to_writes : open_.to_reads) return true;
+    } else if (parts_.forwarder.to_new_owner(*call.from, call.bytes, now_)) {
+      return false;
+    }
+  }
+  flat_in_a_row_ = 0;
+  to_inflate_.push_back({call.from, call.bytes});
+  return false;
+}
+
+// A home that is shedding load holds a call for as long as a continuation would wait, and refuses
+// it as it is. Any other long wait may be an outage, so half of it is spent as a continuation.
+void BatchRunner::hold(const BatchedCall& call, uint64_t holder) {
+  const bool is_shedding = holder != kCannotServe && parts_.mover.is_shedding_load(now_);
+  const Duration timeout = std::chrono::milliseconds(call.from->section.header.timeout_ms);
+  const Duration longest = std::min(timeout / 2, settings_.max_wait) / (is_shedding ? 1 : 2);
+  // Those whose time is nearly up leave together, so that the queue is seldom run again.
+  if (now_ >= call.from->at + longest * 3 / 4 || !has_room()) {
+    if (is_shedding) return refuse(call);
+    return to_inflate_.push_back({call.from, call.bytes});
+  }
+  RT_REACHED_IF("home: a flat call waited for a move", holder != kCannotServe);
+  RT_REACHED_IF("home: a flat call waited until its home could serve", holder == kCannotServe);
+  trace(call, net::Stage::kGate);
+  ArrivedCalls waiting = *call.from;
+  // Its sender remembers its witnesses' answers only briefly.
+  waiting.witnessed_flush = 0;
+  Held& held = held_[holder];
+  held.due = std::min(held.due, waiting.at + longest);
+  held.calls.push(waiting, call.bytes);
+}
+
+void BatchRunner::refuse(const BatchedCall& call) {
+  RT_REACHED("home: a flat call was refused");
+  parts_.responder.counters().rejected++;
+  parts_.responder.answer_flat(parts_.leadership, call.from->section, flow::Urgency::kAtOnce)
+      .add({.call = call.flat.call, .status = pb::Reply::OVERLOADED});
 }
 
 // A read that is inflated is timed again as a continuation, and a write is not.
@@ -99,6 +142,7 @@ void BatchRunner::end() {
   parts_.leadership.share_clock_readings(false);
   end_provisional_answers();
   parts_.responder.send_flat_answers();
+  parts_.forwarder.send();
   count_bytes();
 }
 
@@ -121,10 +165,10 @@ Progress BatchRunner::read(const BatchedCall& call, tree::Place place) {
   net::AnswerWriter* answers = nullptr;
   if (is_confirmed(*call.from)) {
     end_provisional_answers();
-    if (!has_room_for_answers(section)) return Progress::kNeedsContinuation;
+    if (!has_room_for_answers(section)) return Progress::kOverloaded;
     answers = &parts_.responder.answer_flat(parts_.leadership, section, flow::Urgency::kAtOnce);
   } else if (answers = provisional_answers_to(*call.from); answers == nullptr) {
-    return has_room_for_answers(section) ? Progress::kNeedsTime : Progress::kNeedsContinuation;
+    return has_room_for_answers(section) ? Progress::kNeedsTime : Progress::kOverloaded;
   }
   const uint32_t age_ms = section.header.age_ms;
   const Progress progress =
@@ -206,6 +250,7 @@ void BatchRunner::end_provisional_answers() {
 }
 
 void BatchRunner::put_off(const BatchedCall& call, Progress progress) {
+  if (progress == Progress::kOverloaded) return refuse(call);
   const ArrivedCalls& from = *call.from;
   if (progress == Progress::kNeedsTime && !is_confirmed(from) && has_room_in(unconfirmed_)) {
     RT_REACHED("home: a flat call waited for a majority");
@@ -227,15 +272,24 @@ void BatchRunner::put_off(const BatchedCall& call, Progress progress) {
   to_inflate_.push_back({&from, call.bytes, progress == Progress::kNeedsOffer});
 }
 
-// Half of the memory is left to continuations, some of which end the waits of others.
 bool BatchRunner::has_room_in(const CallQueue& queue) const {
-  const size_t own_bytes = unconfirmed_.bytes() + cold_.bytes() + thawing_.bytes();
-  return queue.size() < settings_.max_waiting &&
-         budget_->bytes - counted_bytes_ + own_bytes < settings_.max_waiting_bytes / 2;
+  return queue.size() < settings_.max_waiting && has_room();
+}
+
+// Half of the memory is left to continuations, some of which end the waits of others.
+bool BatchRunner::has_room() const {
+  return budget_->bytes - counted_bytes_ + queued_bytes() < settings_.max_waiting_bytes / 2;
+}
+
+size_t BatchRunner::queued_bytes() const {
+  size_t bytes = unconfirmed_.bytes() + cold_.bytes() + thawing_.bytes();
+  for (const auto& [holder, held] : held_) bytes += held.calls.bytes();
+  for (const CallQueue& queue : freed_) bytes += queue.bytes();
+  return bytes;
 }
 
 void BatchRunner::count_bytes() {
-  const size_t bytes = unconfirmed_.bytes() + cold_.bytes() + thawing_.bytes();
+  const size_t bytes = queued_bytes();
   budget_->bytes += bytes - std::exchange(counted_bytes_, bytes);
 }
 
@@ -253,9 +307,11 @@ void BatchRunner::inflate_others() {
 Instant BatchRunner::turn(Instant now) {
   const Instant confirmed_wake = release_confirmed(now);
   const Instant cold_wake = release_cold(now);
+  const Instant held_wake = release_held(now);
   count_bytes();
   for (CallQueue* queue : {&unconfirmed_, &cold_, &thawing_}) queue->trim();
-  const Instant wake = std::min(confirmed_wake, cold_wake);
+  // Calls that were held may have gone on to wait for nodes.
+  const Instant wake = std::min({confirmed_wake, cold_wake, cold_due_, held_wake});
   if (unconfirmed_.empty()) return wake;
   // A lone voter's round ends with this turn, and no packet will say so.
   const bool is_alone = parts_.leadership.replica().members().size() == 1;
@@ -263,7 +319,7 @@ Instant BatchRunner::turn(Instant now) {
 }
 
 // While a majority answers, it may just be far away, and the calls wait on. If it falls silent they
-// are all run, and so inflated, since the gates are then closed.
+// are all run, and so held, since the gates are then closed.
 Instant BatchRunner::release_confirmed(Instant now) {
   if (unconfirmed_.empty()) return kNever;
   const raft::ReadTicket confirmed = parts_.leadership.confirmed_reads();
@@ -287,6 +343,25 @@ Instant BatchRunner::release_cold(Instant now) {
   return run_from(thawing_, now, [](ArrivedCalls&) { return true; }) ? cold_due_ : now;
 }
 
+Instant BatchRunner::release_held(Instant now) {
+  for (auto held = held_.begin(); held != held_.end();) {
+    const bool goes_on = held->first == kCannotServe ? !parts_.leadership.may_serve(now)
+                                                     : parts_.mover.may_hold(held->first);
+    if (goes_on && now < held->second.due) {
+      ++held;
+      continue;
+    }
+    freed_.push_back(std::move(held->second.calls));
+    held = held_.erase(held);
+  }
+  for (; !freed_.empty(); freed_.pop_front()) {
+    if (!run_from(freed_.front(), now, [](ArrivedCalls&) { return true; })) return now;
+  }
+  Instant wake = kNever;
+  for (const auto& [holder, held] : held_) wake = std::min(wake, held.due);
+  return wake;
+}
+
 bool BatchRunner::run_from(CallQueue& queue, Instant now,
                            absl::FunctionRef<bool(ArrivedCalls&)> is_due) {
   while (!queue.empty()) {
@@ -306,12 +381,15 @@ bool BatchRunner::run_from(CallQueue& queue, Instant now,
 
 void BatchRunner::step_down(std::vector<pb::Continuation>& waiting) {
   const Instant now = parts_.clock.now();
-  for (CallQueue* queue : {&thawing_, &cold_, &unconfirmed_}) {
-    for (; !queue->empty(); queue->pop()) {
-      const ArrivedCalls call = queue->front();
+  const auto take_all = [&](CallQueue& queue) {
+    for (; !queue.empty(); queue.pop()) {
+      const ArrivedCalls call = queue.front();
       waiting.push_back(inflated(call, call.section.calls, now));
     }
-  }
+  };
+  for (CallQueue& queue : freed_) take_all(queue);
+  for (auto& [holder, held] : held_) take_all(held.calls);
+  for (CallQueue* queue : {&thawing_, &cold_, &unconfirmed_}) take_all(*queue);
 }
 
 }  // namespace roamtree::home

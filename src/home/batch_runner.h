@@ -3,21 +3,27 @@
 // The gates are asked once for the batch (gates.h). The Reader then writes each answer straight
 // into the buffer that will be sent, and the Writer logs each write with its return address.
 //
-// Two waits are usual, and a call stays flat through them: for a majority, as a write does that
-// takes or may meet a hold, and for a node that is not in memory. Each queue is run again as a
-// batch, and only when what it waits for has come.
+// A call stays flat while it waits for a majority, as a write does that takes or may meet a hold,
+// and for a node that is not in memory. It also stays flat through what a full home meets most: it
+// is *held* for a move or while the home cannot serve, is forwarded if its key has left
+// (forwarder.h), and is refused for overload. Each queue is run again as a batch, and only when
+// what it waits for has come.
 //
-// Whatever else a call meets, it is *inflated*: it becomes a continuation, and goes through the
-// gates by itself. Up to then it has had no effect, so that is as if it had come a little later.
-// Every refusal, timeout and correction of a route is therefore made for a continuation.
+// Whatever else a call meets, or if it has waited long, it is *inflated*: it becomes a
+// continuation, and goes through the gates by itself. Up to then it has had no effect, so that is
+// as if it had come a little later. Outages and corrections of routes are therefore found by
+// continuations.
 #pragma once
 
+#include <deque>
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "home/batch.h"
+#include "home/forwarder.h"
 #include "home/gates.h"
 #include "home/reader.h"
 
@@ -32,6 +38,8 @@ class BatchRunner {
     Responder& responder;
     Leadership& leadership;
     const Gates& gates;
+    const Mover& mover;
+    Forwarder& forwarder;
     MirrorService& mirror_service;
     ProvisionalAnswers& provisional;
     Reader& reader;
@@ -69,8 +77,18 @@ class BatchRunner {
     // Whether its reply is to offer a mirror, if that has been decided.
     std::optional<bool> offers;
   };
+  struct Held {
+    CallQueue calls;
+    // When the first of them will have waited too long.
+    Instant due = kNever;
+  };
+  // In place of a move's serial number, for the calls that wait until the home can serve.
+  static constexpr uint64_t kCannotServe = 0;
 
+  // If not, the call has been dealt with.
   bool may_pass(const BatchedCall& call);
+  void hold(const BatchedCall& call, uint64_t holder);
+  void refuse(const BatchedCall& call);
   tree::Place place_of(const BatchedCall& call, tree::Place located) const;
   Progress read(const BatchedCall& call, tree::Place place);
   bool is_due_offer(const net::CallSection& section, const tree::Node& leaf);
@@ -81,12 +99,15 @@ class BatchRunner {
   bool is_confirmed(const ArrivedCalls& from) const;
   void put_off(const BatchedCall& call, Progress progress);
   bool has_room_in(const CallQueue& queue) const;
+  bool has_room() const;
+  size_t queued_bytes() const;
   void trace(const BatchedCall& call, net::Stage stage) {
     parts_.transport.tracer().note(call.from->section.header, call.flat.call, stage);
   }
 
   Instant release_confirmed(Instant now);
   Instant release_cold(Instant now);
+  Instant release_held(Instant now);
   // Runs the oldest calls of the queue, for as long as `is_due`. False if the turn's time ran out.
   bool run_from(CallQueue& queue, Instant now, absl::FunctionRef<bool(ArrivedCalls&)> is_due);
   void count_bytes();
@@ -115,6 +136,9 @@ class BatchRunner {
   uint64_t loads_seen_ = 0;
   // When the first of them will have waited too long to stay flat.
   Instant cold_due_ = kNever;
+  // Calls that are held, by what holds them; and those that are being run again.
+  std::map<uint64_t, Held> held_;
+  std::deque<CallQueue> freed_;
   // How much of the queues the budget counts.
   size_t counted_bytes_ = 0;
 

@@ -1,6 +1,8 @@
 // What the parts of a home share in dealing with flat calls. batch_runner.h tells their way.
 #pragma once
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "group/logged_write.h"
 #include "home/call_queue.h"
@@ -19,6 +21,8 @@ enum class Progress : uint8_t {
   // Its reply is to offer a mirror, for which a flat answer has no room.
   kNeedsOffer,
   kNeedsContinuation,
+  // There is no room for its answer.
+  kOverloaded,
 };
 
 inline group::LoggedWrite write_of(const net::CallHeader& header, const net::FlatCall& call) {
@@ -42,6 +46,12 @@ inline net::FlatCall call_in(std::string_view bytes) {
   net::FlatCall call;
   RT_CHECK(net::CallReader(bytes).next(call));
   return call;
+}
+
+// A call keeps half of its time, however long it has waited.
+inline uint16_t timeout_left_ms(const ArrivedCalls& from, Duration waited) {
+  const int64_t timeout_ms = from.section.header.timeout_ms;
+  return static_cast<uint16_t>(timeout_ms - std::clamp<int64_t>(waited / 1ms, 0, timeout_ms / 2));
 }
 
 inline void inflate(const ArrivedCalls& from, std::string_view bytes,

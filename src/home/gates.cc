@@ -31,11 +31,12 @@ Gates::Gates(const Parts& parts, const WaitSettings& settings,
 
 Gates::Openings Gates::ask_for_batch(Instant now) const {
   if (!parts_.leadership.may_serve(now)) return {};
-  return {.to_reads = is_open(Gate::kHoldEnds) || !stops_reads(parts_.clock.now()),
+  return {.may_serve = true,
+          .to_reads = is_open(Gate::kHoldEnds) || !stops_reads(parts_.clock.now()),
           .to_writes = is_open(Gate::kMark) && has_room_on_disks(parts_.leadership) &&
                        is_open(Gate::kRestore),
           .without_majority = is_open(Gate::kMajority),
-          .to_all_keys = is_open(Gate::kMove),
+          .to_all_keys = !parts_.mover.may_hold_any(),
           .confirms_all = parts_.atomic_writes.is_near_an_end()};
 }
 
@@ -60,7 +61,7 @@ bool Gates::is_open(Gate gate) const {
 }
 
 bool Gates::is_being_moved(const pb::Continuation& call) const {
-  return !is_for_whole_group(call) && is_being_moved(walk::position_of(call));
+  return !is_for_whole_group(call) && parts_.mover.is_held(walk::position_of(call));
 }
 
 // All that a write is told without being logged is only a hint: its caller tries again.

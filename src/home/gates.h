@@ -78,6 +78,7 @@ class Gates {
   // What the gates say to all the calls of a batch (batch_runner.h). It holds until the batch has
   // run, since those calls all began before any of them was logged.
   struct Openings {
+    bool may_serve = false;
     // The home can serve, and no gate but these two holds any call of the kind.
     bool to_reads = false;
     bool to_writes = false;
@@ -93,7 +94,6 @@ class Gates {
   // Whether kMajority, or kMove, would hold the call.
   bool needs_majority(const pb::Continuation& call) const;
   bool is_being_moved(const pb::Continuation& call) const;
-  bool is_being_moved(Position at) const { return parts_.mover.is_held(at); }
   // Moves the call into the gate's queue, and returns true, if the gate holds it.
   bool stop(Gate gate, pb::Continuation& call);
   // Takes the call through `first` and the gates after it, until it has run or must wait.

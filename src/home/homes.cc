@@ -210,7 +210,7 @@ void Homes::take_sections(std::span<const net::CallSection> sections) {
     if (group != kTopGroup && find(group) != nullptr) {
       led.push_back(group);
     } else {
-      pass_to_walker(section);
+      pass_on(section);
     }
   }
   arrived_.clear();
@@ -219,12 +219,15 @@ void Homes::take_sections(std::span<const net::CallSection> sections) {
   for (const GroupId group : led) {
     Home* home = find(group);
     RT_CHECK(home != nullptr);
-    const uint64_t flush = witnessed_flush(sections.front().sender, group);
+    const uint64_t flush =
+        witnessed_flush(arriving_ != nullptr ? PeerId{arriving_->sender()} : kNobody, group);
     const size_t first = arrived_.size();
     for (const net::CallSection& section : sections) {
       if (section.header.group != group) continue;
       note_arrival(section);
-      arrived_.push_back({.section = section, .at = arrived_at_, .witnessed_flush = flush});
+      arrived_.push_back({.section = section,
+                          .at = arrived_at_,
+                          .witnessed_flush = section.was_forwarded ? 0 : flush});
     }
     batch_.add(home->batch_runner(), std::span(arrived_).subspan(first), arrived_at_);
     taken_ = true;
@@ -245,15 +248,19 @@ void Homes::note_arrival(const net::CallSection& section) {
   }
 }
 
-void Homes::pass_to_walker(const net::CallSection& section) {
+void Homes::pass_on(const net::CallSection& section) {
+  const ArrivedCalls from{.section = section, .at = arrived_at_};
+  const bool has_leader = !awaits_leader(section.header.group);
   pb::Continuation continuation;
   net::FlatCall call;
   for (net::CallReader calls(section.calls); calls.next(call);) {
+    if (has_leader && forwarder_.to_leader(from, calls.last(), arrived_at_)) continue;
     walk::inflate(section, call, continuation);
     // The section's demand was meant for another home.
     continuation.clear_demand();
     walker_.arrive(continuation);
   }
+  forwarder_.send();
 }
 
 Arrival Homes::describe_arrival(const pb::Continuation& continuation) {
@@ -315,10 +322,9 @@ Home* Homes::update_home(replica::Replica& replica) {
   }
   if (machine.home() == nullptr && replica.leads()) {
     const Home::ServerParts parts{
-        clock_,          random_,        transport_,    directory_,
-        planner_advice_, walker_,        move_channel_, outages_,
-        responder_,      recorder_,      counters_,     load_meter_,
-        batch_,          expiry_budget_, wait_budget_,  provisional_memory_};
+        clock_,        random_,    transport_,     directory_,   planner_advice_,    walker_,
+        move_channel_, outages_,   responder_,     recorder_,    counters_,          load_meter_,
+        batch_,        forwarder_, expiry_budget_, wait_budget_, provisional_memory_};
     machine.set_home(std::make_unique<Home>(replica, machine.group(), settings_, parts));
   }
   return machine.home();

@@ -165,11 +165,11 @@ bool PacketOpener::for_each_continuation(absl::FunctionRef<void(pb::Continuation
 }
 
 bool PacketOpener::for_each_call_section(absl::FunctionRef<void(CallSection&)> take) {
-  CallSection section{.sender = PeerId{incoming_.packet().sender()}};
   for (FieldReader field(incoming_.call_sections()); field.next();) {
     if (field.tag() != bytes_tag(pb::Packet::kCallSectionsFieldNumber)) continue;
     const auto state = links_.find(incoming_from_);
     if (state == links_.end()) return false;
+    CallSection section{.sender = PeerId{incoming_.packet().sender()}};
     if (!read_section(field.bytes(), section)) {
       reject(incoming_from_, "a section with a malformed header");
       return false;
@@ -177,6 +177,7 @@ bool PacketOpener::for_each_call_section(absl::FunctionRef<void(CallSection&)> t
     if (state->second.restricted) {
       state->second.aliases.apply(*state->second.restricted, section.header);
     }
+    if (section.header.way == CallHeader::Way::kForwarded) take_as_sent_here(self_, section);
     take(section);
   }
   return true;

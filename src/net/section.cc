@@ -2,12 +2,13 @@
 
 #include <array>
 #include <cstddef>
+#include <utility>
 
 namespace roamtree::net {
 namespace {
 
 constexpr size_t kSessionlessHeaderBytes = offsetof(CallHeader, session);
-static_assert(kSessionlessHeaderBytes == 40 && sizeof(CallHeader) == 56);
+static_assert(kSessionlessHeaderBytes == 40 && sizeof(CallHeader) == 64);
 static_assert(sizeof(layout::CallHead) == 16);
 static_assert(pb::Write::PUT == 0 && pb::Write::INSERT == 1 && pb::Write::DELETE == 2);
 
@@ -32,18 +33,34 @@ bool read_section(std::string_view field, CallSection& section) {
       !(take_flat(field, header.session) && take_flat(field, header.acknowledged))) {
     return false;
   }
+  if (header.way == CallHeader::Way::kForwarded &&
+      !(take_flat(field, header.relay) && header.relay != kNobody)) {
+    return false;
+  }
   section.calls = field;
-  return header.has_session <= 1 && header.way <= CallHeader::Way::kFromRelay &&
+  return header.has_session <= 1 && header.way <= CallHeader::Way::kForwarded &&
          header.priority <= CallPriority::kHigh &&
          (header.way == CallHeader::Way::kDirect) == (header.peer == kNobody);
 }
 
+void take_as_sent_here(PeerId self, CallSection& section) {
+  CallHeader& header = section.header;
+  const PeerId relay = std::exchange(header.relay, kNobody);
+  header.way = relay == self ? CallHeader::Way::kDirect : CallHeader::Way::kFromRelay;
+  section.sender = relay == self ? std::exchange(header.peer, kNobody) : relay;
+  section.was_forwarded = true;
+}
+
 void append_section(std::string& fields, const CallHeader& header, std::string_view calls) {
-  const size_t header_bytes = header.has_session != 0 ? sizeof header : kSessionlessHeaderBytes;
-  const FieldStart start(pb::Packet::kCallSectionsFieldNumber, header_bytes + calls.size());
+  const size_t header_bytes =
+      header.has_session != 0 ? offsetof(CallHeader, relay) : kSessionlessHeaderBytes;
+  const size_t relay_bytes = header.way == CallHeader::Way::kForwarded ? sizeof header.relay : 0;
+  const FieldStart start(pb::Packet::kCallSectionsFieldNumber,
+                         header_bytes + relay_bytes + calls.size());
   std::array<char, sizeof start + sizeof header> front;
   put_view(put_view(front.data(), bytes_of(start)), bytes_of(header));
-  fields.append(front.data(), sizeof start + header_bytes).append(calls);
+  put_view(front.data() + sizeof start + header_bytes, bytes_of(header.relay));
+  fields.append(front.data(), sizeof start + header_bytes + relay_bytes).append(calls);
 }
 
 void append_call(std::string& calls, const FlatCall& call) {

@@ -33,11 +33,11 @@ enum class CallPriority : uint8_t { kNormal, kLow, kHigh };
 
 // The fields mean what those of a pb::Continuation do. On the wire it is these very bytes.
 struct CallHeader {
-  enum class Way : uint8_t { kDirect, kToRelay, kFromRelay };
+  enum class Way : uint8_t { kDirect, kToRelay, kFromRelay, kForwarded };
   // A longer timeout or age is stated as this.
   static constexpr uint16_t kLongestMs = UINT16_MAX;
 
-  // To a relay, the home. From a relay, the caller. Otherwise nobody.
+  // To a relay, the home. From a relay, or if forwarded, the caller. Otherwise nobody.
   PeerId peer = kNobody;
   // The least of the calls' routes.
   uint64_t epoch = 0;
@@ -55,11 +55,16 @@ struct CallHeader {
   Way way = Way::kDirect;
   uint8_t policy = 0;
   CallPriority priority = CallPriority::kNormal;
-  // Zero or one. The rest is on the wire only if it is set, as it must be for a write that has no
-  // caller's ID.
+  // Zero or one. The next two are on the wire only if it is set, as it must be for a write that has
+  // no caller's ID.
   uint8_t has_session = 0;
   uint64_t session = 0;
   uint64_t acknowledged = 0;
+  // Only in a section that is forwarded (home/forwarder.h): the first server that its calls came
+  // to, by which their answers go back.
+  PeerId relay = kNobody;
+
+  bool operator==(const CallHeader&) const = default;
 };
 
 // One call. It owns none of its bytes.
@@ -105,6 +110,8 @@ struct CallSection {
   std::string_view calls;
   // The process that it came from, to which its answers go.
   PeerId sender = kNobody;
+  // If so, the header and the sender are as if it had come straight here (`take_as_sent_here`).
+  bool was_forwarded = false;
 
   // A server notes these as it checks the section.
   uint32_t reads = 0;
@@ -112,13 +119,15 @@ struct CallSection {
   // The owner's priority for asking little (admission.h), if the header has an owner.
   uint32_t owners_priority = 0;
 
-  bool is_relayed() const { return header.way == CallHeader::Way::kFromRelay; }
+  bool is_relayed() const { return header.way >= CallHeader::Way::kFromRelay; }
   PeerId caller() const { return is_relayed() ? header.peer : sender; }
   uint32_t count() const { return reads + writes; }
 };
 
 // Takes a field of Packet.call_sections apart. False if it has no whole and valid header.
 bool read_section(std::string_view field, CallSection& section);
+// Makes a forwarded section what it would be if its calls had been addressed to the server `self`.
+void take_as_sent_here(PeerId self, CallSection& section);
 // Appends a whole field to those of a packet.
 void append_section(std::string& fields, const CallHeader& header, std::string_view calls);
 

@@ -104,6 +104,13 @@ class Mover {
   bool is_held(Position at) const;
   // Whether that is so for any key.
   bool holds_operations() const;
+  // Flat calls wait for each move apart (home/batch_runner.h), so moves have serial numbers, from
+  // one. This gives that of the move which a call must wait for, or zero. While the seal is in the
+  // log, a call waits only if it `meets_seal`, as a write would that was logged behind it.
+  uint64_t holder_of(Position at, bool meets_seal) const;
+  // Whether that could be this move, or any.
+  bool may_hold(uint64_t serial) const;
+  bool may_hold_any() const;
   // Whether an urgent move is under way, and has not yet taken unduly long.
   bool is_shedding_load(Instant now) const;
   // Whether some move has stopped holding up its operations since the last call.
@@ -137,6 +144,7 @@ class Mover {
   };
 
   struct Move {
+    uint64_t serial = 0;
     KeyRange range;
     Purpose purpose;
     // The part of a hot range that its retry records have kept out of this slice. It goes next.
@@ -163,6 +171,7 @@ class Mover {
 
     void enter(Stage next);
     bool holds_operations() const;
+    bool may_hold() const { return stage == Stage::kSealing || holds_operations(); }
   };
 
   bool can_move_to(GroupId target) const;
@@ -198,6 +207,7 @@ class Mover {
 
   // By target.
   std::map<GroupId, Move> moves_;
+  uint64_t last_serial_ = 0;
   // Whether the moves that earlier homes sealed have been taken up. None begins until then.
   bool resumed_ = false;
   bool unblocked_ = false;
