@@ -72,7 +72,9 @@ TEST(Permissions, ASectionHoldsOnlyWhatContinuationsCould) {
     EXPECT_EQ(find_forbidden(kReadWrite, section_of({}, kind)), std::nullopt);
   }
   const CallHeader from_relay{.peer = PeerId{2}, .way = CallHeader::Way::kFromRelay};
-  for (const CallHeader& header : {from_relay, CallHeader{.owner = 1}}) {
+  const CallHeader forwarded{
+      .peer = PeerId{2}, .way = CallHeader::Way::kForwarded, .relay = PeerId{3}};
+  for (const CallHeader& header : {from_relay, forwarded, CallHeader{.owner = 1}}) {
     EXPECT_EQ(find_forbidden(kOperator, section_of(header, kLookup)),
               "a section in another's name");
     EXPECT_EQ(find_forbidden(kServer, section_of(header, kLookup)), std::nullopt);

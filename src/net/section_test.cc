@@ -66,6 +66,33 @@ TEST(Section, IsAFieldOfAPacket) {
   }
 }
 
+TEST(Section, ThatIsForwardedIsAnsweredByWayOfItsFirstServer) {
+  constexpr PeerId kCaller{5};
+  constexpr PeerId kRelay{6};
+  for (const uint8_t has_session : {0, 1}) {
+    const CallHeader header{.peer = kCaller,
+                            .way = CallHeader::Way::kForwarded,
+                            .has_session = has_session,
+                            .relay = kRelay};
+    std::string fields;
+    append_section(fields, header, a_lookup_and_a_hold());
+    pb::Packet packet;
+    ASSERT_TRUE(packet.ParseFromString(fields));
+    CallSection elsewhere;
+    ASSERT_TRUE(read_section(packet.call_sections(0), elsewhere));
+    EXPECT_EQ(elsewhere.header, header);
+    EXPECT_EQ(elsewhere.calls, a_lookup_and_a_hold());
+
+    CallSection at_relay = elsewhere;
+    take_as_sent_here(PeerId{7}, elsewhere);
+    EXPECT_EQ(elsewhere.sender, kRelay);
+    EXPECT_EQ(AnswerHeader::of(elsewhere).peer, kCaller);
+    take_as_sent_here(kRelay, at_relay);
+    EXPECT_EQ(at_relay.sender, kCaller);
+    EXPECT_EQ(AnswerHeader::of(at_relay).peer, kNobody);
+  }
+}
+
 TEST(Section, AHeaderMustBeWholeAndValid) {
   const auto is_read = [](const CallHeader& header, size_t size = sizeof(CallHeader)) {
     CallSection section;
@@ -73,11 +100,12 @@ TEST(Section, AHeaderMustBeWholeAndValid) {
   };
   EXPECT_TRUE(is_read({}, offsetof(CallHeader, session)));
   EXPECT_FALSE(is_read({}, offsetof(CallHeader, session) - 1));
-  EXPECT_FALSE(is_read({.has_session = 1}, sizeof(CallHeader) - 1));
+  EXPECT_FALSE(is_read({.has_session = 1}, offsetof(CallHeader, relay) - 1));
   EXPECT_FALSE(is_read({.has_session = 2}));
   EXPECT_FALSE(is_read({.peer = PeerId{1}}));
   EXPECT_FALSE(is_read({.way = CallHeader::Way::kToRelay}));
-  EXPECT_FALSE(is_read({.peer = PeerId{1}, .way = CallHeader::Way{3}}));
+  EXPECT_FALSE(is_read({.peer = PeerId{1}, .way = CallHeader::Way{4}}));
+  EXPECT_FALSE(is_read({.peer = PeerId{1}, .way = CallHeader::Way::kForwarded}));
   EXPECT_FALSE(is_read({.priority = CallPriority{3}}));
 }
 

@@ -111,6 +111,83 @@ TEST(FlatHome, GivesUpAHoldThatWaitsForAMajorityWhichHasGone) {
   expect_all_to_be_well(cluster);
 }
 
+// The parameter says whether the calls come through a relay.
+class FlatMove : public ::testing::TestWithParam<bool> {
+ protected:
+  static constexpr int kSeats = 40;
+
+  static ClusterSettings settings(FeatureLevel level) {
+    ClusterSettings settings = unmoved();
+    settings.servers = 5;
+    settings.server.control_plane.feature_level = level;
+    settings.client.windows.first_width = 4 * kSeats;
+    return settings;
+  }
+
+  // Seals all the seats. Then each is bought by two buyers, and is read, before the move goes on.
+  void buy_during_a_move(Cluster& cluster) {
+    found_on_a_quick_network(cluster);
+    if (GetParam()) relay_around("seat", cluster);
+    SimulatedClient& alice = cluster.add_client(Policy::kRoute);
+    load_seats(kSeats, alice);
+    ASSERT_TRUE(alice.put(seat(0), "free").ok());
+    cluster.wait(1s);
+    const std::vector<GroupId> groups = cluster.data_groups();
+    const GroupId target = *std::ranges::find_if(groups, [&](GroupId group) {
+      return &cluster.leader_of(group) != &cluster.home_of("seat");
+    });
+    Trap& offers = cluster.intercept(is_offer);
+    ASSERT_TRUE(cluster.begin_move({"seat", "seau"}, target));
+    ASSERT_TRUE(cluster.wait_for(offers));
+
+    const Reached held("home: a flat call waited for a move");
+    int ended = 0;
+    int sold = 0;
+    const auto done = [&](const check::Call& call) {
+      EXPECT_LE(call.result.outcome, Outcome::kNo) << call.result.message;
+      sold += call.kind == check::Kind::kPut && call.result.ok() ? 1 : 0;
+      ended++;
+    };
+    for (int number = 0; number < kSeats; number++) {
+      for (const char* buyer : {"ann", "ben"}) {
+        alice.begin(
+            {.kind = check::Kind::kPut, .key = seat(number), .value = buyer, .if_value = "free"},
+            done);
+      }
+      alice.begin({.key = seat(number)}, done);
+    }
+    ASSERT_TRUE(cluster.wait_until([&] { return held.times() == 3 * kSeats; }));
+    offers.release();
+    ASSERT_TRUE(cluster.wait_until([&] { return ended == 3 * kSeats; }));
+    EXPECT_EQ(sold, kSeats);
+    EXPECT_EQ(cluster.owner_of(seat(0)), target);
+  }
+};
+
+TEST_P(FlatMove, HoldsCallsAndForwardsAllButOneWhichCorrectsTheRoute) {
+  Cluster cluster(settings(kNewestFeatureLevel));
+  const Reached forwarded("home: a flat call was forwarded after its key");
+  buy_during_a_move(cluster);
+  EXPECT_EQ(forwarded.times(), 3 * kSeats - 1);
+
+  const double stale = total_of("stale_routes", cluster);
+  EXPECT_TRUE(cluster.clients().front().get(seat(1)).ok());
+  EXPECT_EQ(total_of("stale_routes", cluster), stale);
+  EXPECT_EQ(forwarded.times(), 3 * kSeats - 1);
+  expect_all_to_be_well(cluster);
+}
+
+TEST_P(FlatMove, ForwardsNoSectionWhileAServerMayBeTooOldToReadIt) {
+  Cluster cluster(settings(FeatureLevel{raw(kForwardedSections) - 1}));
+  const Reached forwarded("home: a flat call was forwarded after its key");
+  buy_during_a_move(cluster);
+  EXPECT_EQ(forwarded.times(), 0);
+  expect_all_to_be_well(cluster);
+}
+
+INSTANTIATE_TEST_SUITE_P(, FlatMove, ::testing::Bool(),
+                         [](const auto& run) { return run.param ? "Relayed" : "Direct"; });
+
 // The sweep is as slow as it can be, so the reads must have their leaves erased themselves.
 TEST(EndedHolds, ThatManyReadsMeetAreErasedInAFewEntriesAndEachReadWaitsOnce) {
   constexpr int kLeaves = 400;
