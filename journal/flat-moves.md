@@ -1,0 +1,59 @@
+# Calls stay flat through a move
+
+**Decision.** A flat call that meets a move, or a home that cannot serve yet, [waits as the bytes that it came as](../src/home/batch_runner.h), in one queue for each move.
+If its key has left, or its group has another leader, it is [forwarded](../src/home/forwarder.h) flat, and the right home answers by way of the caller's relay. That needs feature level 10.
+One such call for each sender, owner and 50 ms is still inflated, and its reply corrects the route. A refusal for overload is flat too.
+A surge's hottest slices are offered first, 1 MiB in a turn, and every slice of a hot range is announced to the relays.
+On one machine the slowest call of three openings took 268, 1,041 and 310 ms, where it took 451, 527 and 1,385. **The machine was too crowded for that to show a gain.** Calls cost the servers 5% less in those runs, and the clients 12%.
+
+## The problem
+
+A call that met a seal became a continuation, waited, backed up to the top branch, was encoded again and shipped, and its reply came back through the old home. All of that fell on the server that the move was to relieve.
+[On a fleet](measurements/fleet-with-flat-calls.md) half of the homes' time for arriving calls went that way in the bad seconds. In one opening the source was full for a whole second while it passed on 36,000 calls and refused 15,000.
+Each step of a move waits for one of the source's turns, so the long turns also made the seals long.
+
+Writes that were logged behind a seal had no effect, and were inflated after three replicas had applied them. They now wait from the moment that the seal is logged. Reads are served until it has been applied, as before.
+
+## Measured
+
+Six servers on a core each, two relays, a gap of 8 ms, 24 clients and 4 million keys in memory. Each run is 12 s of `drop` at 750,000 a second, with three openings. The builds took turns, while other cores were compiling. No call failed.
+
+| | Lookups' p99, ms | The slowest call in an opening | Servers' µs a call | Clients' |
+|---|---|---|---|---|
+| Before | 88, 534, 846 | 451, 527, 1,385 | 6.5, 6.4, 6.9 | 4.4, 4.6, 4.9 |
+| After | 49, 364, 60 | 268, 1,041, 310 | 6.0, 6.6, 6.1 | 4.0, 4.5, 3.8 |
+
+The order of the offers was not measured apart. In a story, 120 calls meet one seal, and one of them is inflated where all were.
+
+## The options
+
+These were judged by argument.
+
+| Where a misdirected call goes | |
+|---|---|
+| Back to its client, with the route | It is cheapest for the home. But it costs a whole round trip, about 25 ms on the fleet, and a client of an earlier release would take it for a refusal |
+| Back to its relay, which sends it on | Two more hops, and the relay must know the new leader |
+| On to the new home, and the answer back through the old one | The old home would still handle every answer, and answers are four fifths of the bytes |
+| **On to the new home, which answers the relay** | One more hop, and eight bytes in the header. Neither the client nor the relay changes |
+
+A flat call has no path in which to count hops, so it is forwarded only once. A second wrong home inflates it.
+
+A correction for each caller would have been 400 clients times a dozen slices, about 5,000 inflated calls in one opening. A relay corrects its own clients, so one for each sender is enough.
+
+With one queue for all moves, each of a surge's 32 adoptions would have run every waiting call again.
+
+## What stands in the way
+
+**Ranges with many request IDs still move in crumbs.** We thought again about the cures, and built none.
+
+| Option | Why not |
+|---|---|
+| Slices of 3 MiB | With one target it saves two round trips in three. But a surge has up to 32, and is bound by the bytes that its source packs. The last slice would stay sealed three times as long |
+| Old records follow in the background, while their dates are barred at the target | The bars exist, so a failure would only turn a retry's answer into *unknown*. But a write whose ID was made a few seconds earlier would wait for the whole copy, and the keys could not move on meanwhile. An opening's records are all new, so it would gain nothing |
+| [Closed generations stay behind](applying-a-batch.md#request-ids-and-slices) | It is still the only whole cure, and needs a model of its part in rescues and retirements first |
+
+**A call's cost at its home has no single cause left.** At 400,000 a second of `onsale` on three servers, the search of the tree was a tenth of the busy time, copies a twentieth, the sessions' records 2.5%, and nothing else over 3%.
+With holds and IDs the search was 15%, and the servers took 6.0 µs a call against 4.8. The search waits for memory, though it has huge pages and sixteen descents at a time.
+Under `append` it is 14% of the home, and inserting at the right edge about 6%.
+
+A scan that crosses into another branch, and a call that waits for an election, are still inflated.
