@@ -8,17 +8,23 @@ namespace {
 
 // Heat has passed a key when less than this share of it is left behind.
 constexpr float kShareLeftBehind = 0.1F;
-// Heat that takes longer to pass its middle stays long enough for a move to pay. Once it is known
-// to be moving it gets the second time, since a backlog makes it seem slow.
+// Heat that takes longer to pass its middle stays long enough for a move to pay.
 constexpr Duration kQuickPass = 450ms;
-constexpr Duration kPassOfBacklog = 2s;
+// But a backlog makes a tail seem slow. So each further pass earns it this much patience, up to the
+// most. Heat that has passed twice by chance is then soon free again.
+constexpr Duration kPatiencePerPass = 100ms;
+constexpr int kMostPasses = 21;
+// Less needs no relief, and its few samples would often pass by chance.
+constexpr float kLeastFollowedWork = 0.1F;
+
+Duration patience_after(int passes) { return kPatiencePerPass * (std::abs(passes) - 1); }
 
 absl::btree_map<GroupId, const Situation::Branch*> busiest_branches(const Situation& situation) {
   absl::btree_map<GroupId, const Situation::Branch*> busiest;
   for (const Situation::Branch& branch : situation.branches) {
     const auto known = busiest.find(branch.group);
-    const float to_beat =
-        known == busiest.end() ? kNegligibleWork : situation.heat.work_within(known->second->range);
+    const float to_beat = known == busiest.end() ? kLeastFollowedWork
+                                                 : situation.heat.work_within(known->second->range);
     if (situation.heat.work_within(branch.range) > to_beat) busiest[branch.group] = &branch;
   }
   return busiest;
@@ -38,12 +44,13 @@ void MovingHeat::Track::follow(const Heat& heat, const KeyRange& range, Instant 
   if (!range.contains(middle)) {
     passes = 0;
   } else if (!is_late && is_left({range.low, successor_of(middle)})) {
-    passes = std::clamp(passes + 1, 1, 2);
+    passes = std::clamp(passes + 1, 1, kMostPasses);
   } else if (!is_late && is_left({middle, range.high})) {
-    passes = std::clamp(passes - 1, -2, -1);
-  } else if (now - since > (is_moving() ? kPassOfBacklog : kQuickPass)) {
+    passes = std::clamp(passes - 1, -kMostPasses, -1);
+  } else if (now - since > std::max(kQuickPass, patience_after(passes))) {
     passes = 0;
   } else {
+    if (now - since > patience_after(passes)) passes = std::clamp(passes, -1, 1);
     return;
   }
   if (!is_moving()) start = middle;
@@ -57,8 +64,9 @@ void MovingHeat::note(const Situation& situation, Instant now) {
         tracks_.try_emplace(group, Track{situation.heat.middle_of(branch->range), now});
     if (!is_new) track->second.follow(situation.heat, branch->range, now);
   }
-  absl::erase_if(tracks_,
-                 [&](const auto& track) { return now - track.second.since > kPassOfBacklog; });
+  absl::erase_if(tracks_, [&](const auto& track) {
+    return now - track.second.since > patience_after(kMostPasses);
+  });
 }
 
 void MovingHeat::leave_out(Situation& situation) const {
