@@ -62,6 +62,7 @@ std::string describe_claim(const Call& call) {
   }
   text += fmt::format(" as {}{}", quote(call.value), describe_ttl(call.ttl));
   if (call.leave_no_single) text += " leaving no single";
+  if (call.apart) text += call.is_insert_any ? " by insert-any" : " apart";
   return call.steps.empty() ? text : text + " with " + describe_steps(call);
 }
 

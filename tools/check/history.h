@@ -128,6 +128,10 @@ struct Call {
   std::vector<CallSpan> spans;
   size_t run_length = 0;
   bool leave_no_single = false;
+  bool apart = false;
+  // No file has this. A claim apart of one span was sent as an atomic that begins with an
+  // insert-any, which promises no less.
+  bool is_insert_any = false;
   // A get or scan made after everything else, to see what lasted. If a history has any, they must
   // between them read every key that had a write acknowledged.
   bool final = false;

@@ -55,6 +55,7 @@ void add_claim(const Call& call, Json& line) {
   }
   line["count"] = call.run_length;
   if (call.leave_no_single) line["leave_no_single"] = true;
+  if (call.apart) line["apart"] = true;
 }
 
 bool has_value(const Call& call) {
@@ -185,17 +186,18 @@ void read_claim(const Json& line, Call& call) {
   }
   call.run_length = count_of(line.at("count"));
   call.leave_no_single = line.value("leave_no_single", false);
+  call.apart = line.value("apart", false);
 }
 
 Call call_of(const Json& line) {
-  require_known_fields(line, {"op",        "client",      "start",           "end",
-                              "key",       "value",       "if_value",        "request_id",
-                              "from",      "to",          "limit",           "reverse",
-                              "rows",      "final",       "outcome",         "found",
-                              "note",      "if_present",  "return_previous", "ttl_ms",
-                              "steps",     "failed_step", "delta",           "min",
-                              "max",       "spans",       "count",           "leave_no_single",
-                              "ended_rows"});
+  require_known_fields(line, {"op",         "client",      "start",           "end",
+                              "key",        "value",       "if_value",        "request_id",
+                              "from",       "to",          "limit",           "reverse",
+                              "rows",       "final",       "outcome",         "found",
+                              "note",       "if_present",  "return_previous", "ttl_ms",
+                              "steps",      "failed_step", "delta",           "min",
+                              "max",        "spans",       "count",           "leave_no_single",
+                              "ended_rows", "apart"});
   Call call{.client = line.value("client", uint64_t{0}),
             .kind = Kind(index_of(kKindNames, line.at("op").get<std::string>(), "op")),
             .start = time_of(line.at("start")),

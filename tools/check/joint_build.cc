@@ -50,6 +50,23 @@ struct Run {
   }
 };
 
+// Every way to choose so many of the keys. Empty if there are too many to search through.
+std::optional<std::vector<std::vector<KeyId>>> choices_among(std::span<const KeyId> keys,
+                                                             size_t count) {
+  constexpr size_t kMostChoices = 1000;
+  std::vector<std::vector<KeyId>> choices;
+  if (count > keys.size()) return choices;
+  std::string is_chosen = std::string(count, 1) + std::string(keys.size() - count, 0);
+  do {
+    if (choices.size() == kMostChoices) return std::nullopt;
+    std::vector<KeyId>& choice = choices.emplace_back();
+    for (size_t i = 0; i < keys.size(); ++i) {
+      if (is_chosen[i] != 0) choice.push_back(keys[i]);
+    }
+  } while (std::ranges::prev_permutation(is_chosen).found);
+  return choices;
+}
+
 class Joiner {
  public:
   Joiner(const History& history, KeyHistories& keys, std::vector<Violation>& violations)
@@ -70,9 +87,11 @@ class Joiner {
   void add_step(const CallStep& step, JointAccess& access);
   void add_steps(const Request& request, JointAccess access);
   void add_failed_step(const Request& request);
-  std::vector<Run> runs_of(const Call& claim);
-  JointAccess claim_of(const Request& request, const Run& run);
+  std::vector<Run> runs_of(const Call& claim, size_t length);
+  JointAccess claim_of(const Request& request, std::span<const KeyId> keys);
   void add_claim(const Request& request);
+  void add_claim_apart(const Request& request);
+  void add_unknown_claim_apart(const Request& request, std::span<const KeyId> keys);
   void add_passed_run(const Request& request, const Run& run, std::span<const KeyId> claimed);
   void add_take(const Request& request);
   void add_delete_range(const Request& request);
@@ -210,7 +229,7 @@ void Joiner::add_failed_step(const Request& request) {
 }
 
 // In order of preference.
-std::vector<Run> Joiner::runs_of(const Call& claim) {
+std::vector<Run> Joiner::runs_of(const Call& claim, size_t length) {
   std::vector<Run> runs;
   for (const CallSpan& span : claim.spans) {
     const auto [it, added] = spans_.try_emplace(span);
@@ -218,18 +237,17 @@ std::vector<Run> Joiner::runs_of(const Call& claim) {
     if (added) {
       for (const std::string& key : span.keys()) ids.push_back(id_of(key));
     }
-    for (size_t first = 0; claim.run_length > 0 && first + claim.run_length <= ids.size();
-         ++first) {
-      runs.push_back({&ids, first, claim.run_length});
+    for (size_t first = 0; length > 0 && first + length <= ids.size(); ++first) {
+      runs.push_back({&ids, first, length});
     }
   }
   return runs;
 }
 
-JointAccess Joiner::claim_of(const Request& request, const Run& run) {
+JointAccess Joiner::claim_of(const Request& request, std::span<const KeyId> keys) {
   const Call& call = history_.calls[request.call];
   JointAccess access = access_of(request);
-  for (const KeyId key : run.keys()) {
+  for (const KeyId key : keys) {
     access.parts.push_back({key, {kNeedAbsent, set(key, call.value, request.start, call.ttl)}});
   }
   return access;
@@ -238,11 +256,12 @@ JointAccess Joiner::claim_of(const Request& request, const Run& run) {
 void Joiner::add_claim(const Request& request) {
   const Call& call = history_.calls[request.call];
   if (call.findings.failed_step != 0) return add_failed_step(request);
-  const std::vector<Run> runs = runs_of(call);
+  if (call.apart) return add_claim_apart(request);
+  const std::vector<Run> runs = runs_of(call, call.run_length);
   if (!is_answered(call)) {
     const Part once = new_budget(1);
     for (const Run& run : runs) {
-      JointAccess access = claim_of(request, run);
+      JointAccess access = claim_of(request, run.keys());
       access.parts.push_back(once);
       add_steps(request, std::move(access));
     }
@@ -259,7 +278,7 @@ void Joiner::add_claim(const Request& request) {
   }
   for (const Run& run : std::span(runs.begin(), chosen)) add_passed_run(request, run, claimed);
   if (chosen == runs.end()) return;
-  add_steps(request, claim_of(request, *chosen));
+  add_steps(request, claim_of(request, chosen->keys()));
   // Spans that overlap give a run different neighbours.
   if (!call.leave_no_single || std::ranges::count_if(runs, is_claimed) > 1) return;
   for (const bool right : {false, true}) {
@@ -269,6 +288,54 @@ void Joiner::add_claim(const Request& request) {
     if (beside.size() == 2) no_single.push_back({beside[1], {kNeedAbsent}});
     add_sighting(request, no_single);
   }
+}
+
+void Joiner::add_claim_apart(const Request& request) {
+  const Call& call = history_.calls[request.call];
+  const std::vector<Run> singles = runs_of(call, 1);
+  if (!call.result.ok()) {
+    // Spans may overlap.
+    std::vector<KeyId> keys;
+    absl::flat_hash_set<KeyId> seen;
+    for (const Run& single : singles) {
+      if (seen.insert(single.keys()[0]).second) keys.push_back(single.keys()[0]);
+    }
+    if (!is_answered(call)) return add_unknown_claim_apart(request, keys);
+    Clause present;
+    for (const KeyId key : keys) present.push_back({key, {kNeedPresent}});
+    return add_sighting(request, present,
+                        std::max(keys.size() + 1, call.run_length) - call.run_length);
+  }
+  std::vector<KeyId> claimed;
+  for (const RowView row : call.result.rows) claimed.push_back(id_of(row.key));
+  size_t found = 0;
+  for (auto single = singles.begin(); single != singles.end() && found < claimed.size(); ++single) {
+    const auto place =
+        static_cast<size_t>(std::ranges::find(claimed, single->keys()[0]) - claimed.begin());
+    if (place == found) found++;
+    if (place >= found) add_passed_run(request, *single, claimed);
+  }
+  if (found == claimed.size()) return add_steps(request, claim_of(request, claimed));
+  violations_.push_back(
+      {Rule::kPassedOver, "the keys claimed are not of its spans, in their order", {request.call}});
+}
+
+void Joiner::add_unknown_claim_apart(const Request& request, std::span<const KeyId> keys) {
+  const size_t count = history_.calls[request.call].run_length;
+  const auto choices = choices_among(keys, count);
+  const Part budget = new_budget(choices ? 1 : count);
+  const auto insert = [&](std::span<const KeyId> chosen) {
+    JointAccess access = claim_of(request, chosen);
+    access.parts.push_back(budget);
+    return access;
+  };
+  if (choices) {
+    for (const std::vector<KeyId>& choice : *choices) add_steps(request, insert(choice));
+    return;
+  }
+  // This does not check that it took all or none.
+  for (const KeyId& key : keys) add(insert({&key, 1}), 0);
+  add_steps(request, access_of(request));
 }
 
 // One of its keys was present, or on one side the first key was absent and the second present.

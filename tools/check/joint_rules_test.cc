@@ -244,6 +244,27 @@ TEST_F(JointRulesTest, AnUnknownClaimTakesOneRunAtMostAndWithItsSteps) {
   EXPECT_EQ(broken(), kNothing);
 }
 
+TEST_F(JointRulesTest, AClaimApartPassesOverOnlyKeysThatArePresent) {
+  const auto claim_apart = [&](Result result) {
+    Call& call = claim("ann", std::nullopt);
+    call.apart = true;
+    call.result = std::move(result);
+  };
+  batch({put("s2", "bob")});
+  claim_apart({.rows = {{"s1", "ann"}, {"s4", "ann"}}});
+  EXPECT_EQ(last_breaks(), Rule::kPassedOver);
+  claim_apart({kNo});
+  EXPECT_EQ(last_breaks(), Rule::kPassedOver);
+  claim_apart({.rows = {{"s1", "ann"}, {"s3", "ann"}}});
+  EXPECT_EQ(last_breaks(), kNothing);
+  claim_apart({kUnknown});
+  read("s1", "ann");
+  read("s4", "ann");
+  EXPECT_EQ(broken(), kNothing);
+  read("s5", "ann");
+  EXPECT_NE(broken(), kNothing);
+}
+
 TEST_F(JointRulesTest, ATakeGivesEachRowOnceAndPassesOverNone) {
   batch({put("a", "1"), put("b", "2")});
   on_range(Kind::kTake, {.rows = {{"b", "2"}}});

@@ -22,7 +22,7 @@ bool same_request(const Call& a, const Call& b) {
   const auto arguments = [](const Call& call) {
     return std::tie(call.kind, call.value, call.if_value, call.if_present, call.return_previous,
                     call.ttl, call.scan.to, call.scan.limit, call.increment, call.steps, call.spans,
-                    call.run_length, call.leave_no_single);
+                    call.run_length, call.leave_no_single, call.apart);
   };
   return arguments(a) == arguments(b);
 }

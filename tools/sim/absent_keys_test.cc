@@ -77,10 +77,10 @@ TEST_P(AbsentKeys, ABuyersLimitNeedsNoRetryAndFreesItself) {
 
 TEST_P(AbsentKeys, ASemaphoreWhoseHoldsKeepEndingAdmitsNoMoreThanItHas) {
   std::vector<const Pending*> calls;
-  for (int number = 0; number < 100; number++) {
+  for (int number = 0; number < 300; number++) {
     calls.push_back(
-        &begin(number % 2 == 0 ? alice : bob, {S::get("t"), any(1 + number % 2, 300ms)}));
-    cluster.wait(50ms);
+        &begin(number % 2 == 0 ? alice : bob, {S::get("t"), any(1 + number % 2, 40ms)}));
+    cluster.wait(5ms);
   }
   std::map<std::string, std::set<WallTime>> ends;
   for (size_t number = 0; number < calls.size(); number++) {
@@ -93,7 +93,7 @@ TEST_P(AbsentKeys, ASemaphoreWhoseHoldsKeepEndingAdmitsNoMoreThanItHas) {
   }
   EXPECT_GT(ends["m1"].size(), 3);
   for (const auto& [key, times] : ends) {
-    const auto overlap = [](WallTime a, WallTime b) { return b - a < 300ms; };
+    const auto overlap = [](WallTime a, WallTime b) { return b - a < 40ms; };
     EXPECT_EQ(std::ranges::adjacent_find(times, overlap), times.end()) << key;
   }
 }

@@ -176,6 +176,21 @@ TEST_F(Contention, ARefusalNamesTheKeyAndStatusBlamesNoServer) {
   EXPECT_EQ(get("m"), "2");
 }
 
+// The key needs no fetch any more, so each joint attempt takes no time, and none can decide
+// anybody.
+TEST_F(Contention, AHomeDoesNotSpinOnMembersWhoseCallersHaveGone) {
+  Trap& fetches = cluster.intercept(is_fetch);
+  const auto calls =
+      begin_all(20, [](int number) { return sale(3 * number + 1); }, {.timeout = 300ms});
+  ASSERT_TRUE(cluster.wait_for(fetches));
+  ASSERT_EQ(cluster.move({"m", "n"}, cluster.owner_of("t")), "");
+  const auto done = std::ranges::count_if(calls, [&](auto* call) { return end(*call).ok(); });
+  EXPECT_LT(done, 20);
+  fetches.release();
+  cluster.wait(1s);
+  EXPECT_EQ(get("m"), std::to_string(done));
+}
+
 // The parameter is the moment of the fault, so that it meets each step of some joint attempt.
 class ContentionUnderFaults : public Contention, public testing::WithParamInterface<int> {
  protected:

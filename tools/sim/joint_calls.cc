@@ -35,6 +35,19 @@ std::vector<Span> spans_of(const Call& call) {
   return spans;
 }
 
+// Its result is worded as that of the claim which it stands for.
+void submit_insert_any(client::Engine& engine, const Call& claim, const AtomicOptions& options,
+                       client::Engine::Callback done) {
+  std::vector<AtomicStep> steps = atomic_steps_of(claim);
+  steps.insert(steps.begin(), AtomicStep::insert_any(spans_of(claim).at(0), claim.run_length,
+                                                     claim.value, claim.ttl));
+  engine.atomic(std::move(steps), options, [done = std::move(done)](Result result) {
+    for (auto& step : result.row_steps) step--;
+    if (result.failed_step != 0) result.failed_step--;
+    done(std::move(result));
+  });
+}
+
 // In a history, an empty bound is open.
 std::string start_of(const auto& range) { return range.from.empty() ? first_key() : range.from; }
 std::string end_of(const auto& range) { return range.to.empty() ? end_of_keys() : range.to; }
@@ -60,12 +73,17 @@ void submit_joint_call(client::Engine& engine, const Call& call, Timeout timeout
                           {.if_value = call.if_value, .request_id = id, .timeout = timeout},
                           std::move(done));
     case Kind::kClaim:
+      if (call.is_insert_any) {
+        return submit_insert_any(engine, call, {.request_id = id, .timeout = timeout},
+                                 std::move(done));
+      }
       return engine.claim(spans_of(call), call.run_length, call.value,
                           {.ttl = call.ttl,
                            .with = atomic_steps_of(call),
                            .leave_no_single = call.leave_no_single,
                            .request_id = id,
-                           .timeout = timeout},
+                           .timeout = timeout,
+                           .apart = call.apart},
                           std::move(done));
     case Kind::kTake:
       return engine.take(

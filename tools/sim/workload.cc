@@ -22,6 +22,9 @@ constexpr size_t kMostLongBatchSteps = 100;
 constexpr size_t kMostSpans = 4;
 constexpr size_t kMostSpanKeys = 12;
 constexpr size_t kMostClaimedKeys = 4;
+// The checker tries each way in which a claim apart of unknown outcome may have chosen its keys.
+constexpr size_t kMostSpansApart = 2;
+constexpr size_t kMostKeysApart = 7;
 constexpr size_t kMostTakenRows = 5;
 // A counter that is bounded meets its bounds often.
 constexpr int64_t kCounterBound = 6;
@@ -188,10 +191,13 @@ Call Workload::draw_claim() {
   claim.leave_no_single = random_.chance(0.25);
   if (random_.chance(0.4)) claim.steps.resize(1 + random_.below(shape_.joint.most_steps));
   for (CallStep& step : claim.steps) step = draw_step();
-  claim.spans.resize(1 + random_.below(kMostSpans));
+  claim.apart = !claim.leave_no_single && random_.chance(0.5);
+  claim.spans.resize(1 + random_.below(claim.apart ? kMostSpansApart : kMostSpans));
+  claim.is_insert_any = claim.apart && claim.spans.size() == 1 && random_.chance(0.75);
+  const size_t most_keys = claim.apart ? kMostKeysApart / claim.spans.size() : kMostSpanKeys;
   for (check::CallSpan& span : claim.spans) {
     const size_t first = draw_key_index();
-    const size_t last = std::min(first + random_.below(kMostSpanKeys), keys_.size() - 1);
+    const size_t last = std::min(first + random_.below(most_keys), keys_.size() - 1);
     span = {"k", fmt::format("{:04}", first), fmt::format("{:04}", last)};
     const std::vector<std::string> seats = span.keys();
     std::erase_if(claim.steps, [&](const CallStep& step) {
