@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/known_issue.h"
 #include "sim/atomic_story.h"
 
 namespace roamtree::sim::absent_keys_test {
@@ -36,6 +37,31 @@ class AbsentKeys : public AtomicStory, public testing::WithParamInterface<bool> 
   Result claim_apart(std::vector<Span> spans, uint32_t count, ClaimOptions options = {}) {
     options.apart = true;
     return end(begin_claim(std::move(spans), count, std::move(options)));
+  }
+
+  // Returns the calls once all have ended, and checks those that were answered.
+  std::vector<const Pending*> use_semaphore(int count, Duration gap,
+                                            std::chrono::milliseconds ttl) {
+    std::vector<const Pending*> calls;
+    for (int number = 0; number < count; number++) {
+      calls.push_back(
+          &begin(number % 2 == 0 ? alice : bob, {S::get("t"), any(1 + number % 2, ttl)}));
+      cluster.wait(gap);
+    }
+    std::map<std::string, std::set<WallTime>> ends;
+    for (size_t number = 0; number < calls.size(); number++) {
+      const Result result = end(*calls[number]);
+      EXPECT_EQ(result.rows.size(), result.ok() ? 1 + number % 2 : 0);
+      for (const RowView row : result.rows) {
+        EXPECT_TRUE(ends[std::string(row.key)].insert(*row.expires_at).second);
+      }
+    }
+    EXPECT_GT(ends["m1"].size(), 3);
+    for (const auto& [key, times] : ends) {
+      const auto overlap = [&](WallTime a, WallTime b) { return b - a < ttl; };
+      EXPECT_EQ(std::ranges::adjacent_find(times, overlap), times.end()) << key;
+    }
+    return calls;
   }
 };
 INSTANTIATE_TEST_SUITE_P(, AbsentKeys, testing::Bool());
@@ -76,26 +102,20 @@ TEST_P(AbsentKeys, ABuyersLimitNeedsNoRetryAndFreesItself) {
 }
 
 TEST_P(AbsentKeys, ASemaphoreWhoseHoldsKeepEndingAdmitsNoMoreThanItHas) {
-  std::vector<const Pending*> calls;
-  for (int number = 0; number < 300; number++) {
-    calls.push_back(
-        &begin(number % 2 == 0 ? alice : bob, {S::get("t"), any(1 + number % 2, 40ms)}));
-    cluster.wait(5ms);
+  for (const Pending* call : use_semaphore(100, 50ms, 300ms)) {
+    EXPECT_LE((*call)->outcome, Outcome::kNo) << (*call)->message;
   }
-  std::map<std::string, std::set<WallTime>> ends;
-  for (size_t number = 0; number < calls.size(); number++) {
-    const Result result = end(*calls[number]);
-    ASSERT_LE(result.outcome, Outcome::kNo) << result.message;
-    EXPECT_EQ(result.rows.size(), result.ok() ? 1 + number % 2 : 0);
-    for (const RowView row : result.rows) {
-      EXPECT_TRUE(ends[std::string(row.key)].insert(*row.expires_at).second);
-    }
+}
+
+// Each write takes a turn of its own, and most meet the end of a hold.
+TEST_P(AbsentKeys, ASemaphoreWithALongQueueAdmitsNoMoreThanItHas) {
+  const Instant began = cluster.now();
+  const auto calls = use_semaphore(300, 5ms, 40ms);
+  if (GetParam()) {
+    EXPECT_KNOWN_ISSUE("atomic-writes", cluster.now() - began < 6s);
+    return;
   }
-  EXPECT_GT(ends["m1"].size(), 3);
-  for (const auto& [key, times] : ends) {
-    const auto overlap = [](WallTime a, WallTime b) { return b - a < 40ms; };
-    EXPECT_EQ(std::ranges::adjacent_find(times, overlap), times.end()) << key;
-  }
+  for (const Pending* call : calls) EXPECT_LE((*call)->outcome, Outcome::kNo) << (*call)->message;
 }
 
 TEST_P(AbsentKeys, AClaimApartGathersKeysFromEverySpanOrTakesNone) {

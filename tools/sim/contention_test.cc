@@ -176,19 +176,20 @@ TEST_F(Contention, ARefusalNamesTheKeyAndStatusBlamesNoServer) {
   EXPECT_EQ(get("m"), "2");
 }
 
-// The key needs no fetch any more, so each joint attempt takes no time, and none can decide
-// anybody.
-TEST_F(Contention, AHomeDoesNotSpinOnMembersWhoseCallersHaveGone) {
+// The callers' next attempts need no fetch, and leave their first ones parked. Each joint attempt
+// then takes no time, and can decide nobody.
+TEST_F(Contention, AHomeDoesNotSpinOnParkedMembersWhoseKeyHasComeToIt) {
   Trap& fetches = cluster.intercept(is_fetch);
-  const auto calls =
-      begin_all(20, [](int number) { return sale(3 * number + 1); }, {.timeout = 300ms});
+  const auto calls = begin_all(20, [](int number) { return sale(3 * number + 1); });
   ASSERT_TRUE(cluster.wait_for(fetches));
   ASSERT_EQ(cluster.move({"m", "n"}, cluster.owner_of("t")), "");
-  const auto done = std::ranges::count_if(calls, [&](auto* call) { return end(*call).ok(); });
-  EXPECT_LT(done, 20);
+  EXPECT_EQ(sums_of(calls), one_to(20));
   fetches.release();
-  cluster.wait(1s);
-  EXPECT_EQ(get("m"), std::to_string(done));
+  // A home that spins has a turn every ten microseconds.
+  int events = 0;
+  cluster.world().scheduler.run_until([&] { return ++events == 10'000; }, 200ms);
+  EXPECT_LT(events, 10'000);
+  EXPECT_EQ(get("m"), "20");
 }
 
 // The parameter is the moment of the fault, so that it meets each step of some joint attempt.

@@ -1,5 +1,7 @@
 #include "home/atomic/attempt.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "walk/steps.h"
@@ -34,6 +36,21 @@ Part Attempt::steps_where(
     }
   }
   return part;
+}
+
+Part Attempt::steps_at(std::span<const uint32_t> indexes) const {
+  return steps_where([&](uint32_t index, std::string_view /*key*/) {
+    return std::ranges::binary_search(indexes, index);
+  });
+}
+
+Part Attempt::unpinned_steps() const {
+  absl::flat_hash_set<uint32_t> pinned;
+  for (const Intent& intent : intents) {
+    pinned.insert(intent.part.indexes.begin(), intent.part.indexes.end());
+  }
+  return steps_where(
+      [&](uint32_t index, std::string_view /*key*/) { return !pinned.contains(index); });
 }
 
 void Attempt::take_results(const Part& part, pb::PartResult& result, FeatureLevel level) {

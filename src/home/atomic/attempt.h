@@ -63,6 +63,8 @@ struct Attempt {
   bool has_ended_stage() const { return give_up_at != kNever; }
   // A series of candidates that is divided goes on from where the results so far have left it.
   Part steps_where(absl::FunctionRef<bool(uint32_t index, std::string_view key)> is_wanted) const;
+  Part steps_at(std::span<const uint32_t> indexes) const;
+  Part unpinned_steps() const;
   // Adds a part's results to the decision, with the places that its steps have in the whole write.
   void take_results(const Part& part, pb::PartResult& result, FeatureLevel level);
   // How long a part is given, before any allowance for slow disks.

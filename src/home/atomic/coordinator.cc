@@ -200,7 +200,8 @@ bool Coordinator::decide(Attempt& attempt, Instant now) {
 
 bool Coordinator::pin_own_keys(Attempt& attempt) {
   const pb::Continuation& write = attempt.write;
-  if (attempt.lessons.way != Way::kAllKeysInOrder && walk::has_candidates(walk::steps_of(write))) {
+  if (attempt.lessons.way != Way::kAllKeysInOrder &&
+      walk::has_candidates(attempt.unpinned_steps().steps)) {
     attempt.lessons.way = Way::kAllKeysInOrder;
     begin_again(attempt);
     return true;

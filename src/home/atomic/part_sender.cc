@@ -52,12 +52,7 @@ void PartSender::ask_for_far_keys(Attempt& attempt) {
 }
 
 void PartSender::ask_for_other_keys(Attempt& attempt) {
-  absl::flat_hash_set<uint32_t> pinned;
-  for (const Intent& intent : attempt.intents) {
-    pinned.insert(intent.part.indexes.begin(), intent.part.indexes.end());
-  }
-  const Part part = attempt.steps_where(
-      [&](uint32_t index, std::string_view /*key*/) { return !pinned.contains(index); });
+  const Part part = attempt.unpinned_steps();
   attempt.lessons.way == Way::kAllKeysInOrder ? ask_in_order(attempt, part)
                                               : ask_at_once(attempt, part);
 }
@@ -75,7 +70,12 @@ void PartSender::run_again(Attempt& attempt, Instant now, int64_t wait_ms) {
     const uint64_t surely_ms = intent.time.told_ms + (home_.clock.now() - intent.answered_at) / 1ms;
     again.ahead_ms = again.as_of_ms - std::min(again.as_of_ms, surely_ms);
   }
-  const bool is_in_turn = walk::has_candidates(walk::steps_of(attempt.write));
+  const auto has_candidates = [&](const Part& part) {
+    return walk::has_candidates(attempt.steps_at(part.indexes).steps);
+  };
+  // A part that goes on with a series must know how many keys the earlier ones have taken.
+  const bool is_in_turn = walk::has_candidates(walk::steps_of(attempt.write)) &&
+                          std::ranges::count_if(attempt.unasked_runs, has_candidates) > 1;
   do {
     ask_for_next(attempt);
   } while (!is_in_turn && !attempt.unasked_runs.empty());
@@ -114,11 +114,7 @@ void PartSender::ask_for_next(Attempt& attempt) {
   if (!attempt.unasked_runs.empty()) {
     Part again = std::move(attempt.unasked_runs.front());
     attempt.unasked_runs.pop_front();
-    again.steps = attempt
-                      .steps_where([&](uint32_t index, std::string_view /*key*/) {
-                        return std::ranges::binary_search(again.indexes, index);
-                      })
-                      .steps;
+    again.steps = attempt.steps_at(again.indexes).steps;
     attempt.sent++;
     return send(attempt, std::move(again), pb::Prepare::FOR_LATER_ATTEMPTS);
   }
@@ -203,6 +199,16 @@ void PartSender::take_answer(uint64_t id, const Part& part, pb::Prepare::Waiting
     if (waiting == pb::Prepare::IN_ORDER) {
       const std::string last = walk::keys_of_steps(part.steps).back().high;
       std::erase_if(attempt->unasked_keys, [&](const std::string& key) { return key < last; });
+      // Its group may have told the time only after a long wait in a queue, so that a hold seems to
+      // have ended. A second run waits for nobody, and tells better.
+      if (result.intent() != 0 &&
+          stands_until(reply.expiry_ms(), reply.rows_time_ms(), asked_at) <= home_.clock.now()) {
+        RT_REACHED("atomic: a part that had waited was asked for the time again");
+        attempt->intents.push_back({result.intent(), std::move(taken)});
+        attempt->sent++;
+        return send(*attempt, {part.indexes, part.steps, result.intent()},
+                    pb::Prepare::FOR_LATER_ATTEMPTS);
+      }
     }
     next = take_part(*attempt, part, std::move(taken), asked_at, reply, result);
     if (next == Next::kWait) ask_at_once(*attempt, left);
