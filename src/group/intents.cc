@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/bound.h"
+#include "group/fingerprint.h"
 #include "tree/rows.h"
 #include "walk/continuation.h"
 #include "walk/steps.h"
@@ -91,7 +92,10 @@ const pb::FetchedRow* find_fetched(const pb::CommitRecord& commit, std::string_v
 
 bool Intents::has_room() const { return !kMostBytes.is_reached_by(bytes_); }
 
+size_t Intents::bucket_of(std::string_view key) const { return hash_of(key) % pin_counts_.size(); }
+
 bool Intents::blocks(std::string_view key, Access access) const {
+  if (!has_pins() || pin_counts_[bucket_of(key)] == 0) return false;
   return has_key(exclusive_, key) || (access == Access::kWrite && has_key(shared_, key));
 }
 
@@ -158,15 +162,17 @@ void Intents::insert(pb::Pin pin, uint64_t arrival) {
   Map<pb::Pin>& pins = message->is_exclusive() ? exclusive_ : shared_;
   if (pins.try_emplace(name, Entry<pb::Pin>{std::move(message), arrival, bytes}).second) {
     bytes_ += bytes;
+    pin_counts_[bucket_of(name.first)]++;
   }
 }
 
 template <typename Message>
-void Intents::remove(Map<Message>& map, Name name) {
+bool Intents::remove(Map<Message>& map, Name name) {
   const auto found = map.find(name);
-  if (found == map.end()) return;
+  if (found == map.end()) return false;
   bytes_ -= found->second.bytes;
   map.erase(found);
+  return true;
 }
 
 void Intents::replace_pin(uint64_t intent, pb::Pin pin) {
@@ -181,8 +187,9 @@ void Intents::replace_pin(uint64_t intent, pb::Pin pin) {
 
 void Intents::remove_pin(std::string_view key, uint64_t intent) {
   unpinnings_++;
-  remove(exclusive_, {key, intent});
-  remove(shared_, {key, intent});
+  // The key's bytes may be the pin's own.
+  uint32_t& count = pin_counts_[bucket_of(key)];
+  if (remove(exclusive_, {key, intent}) || remove(shared_, {key, intent})) count--;
 }
 
 void Intents::shift_holds(absl::FunctionRef<void(pb::Pin&)> shift) {
@@ -256,6 +263,9 @@ void Intents::forget(const KeyRange& keys) {
     map.erase(entries.begin(), entries.end());
   };
   unpinnings_++;
+  visit_pins(keys.low, keys.high, Access::kWrite, [&](const pb::Pin& pin, uint64_t /*arrival*/) {
+    pin_counts_[bucket_of(pin.key())]--;
+  });
   forget_in(exclusive_);
   forget_in(shared_);
   forget_in(commits_);

@@ -20,6 +20,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -121,12 +122,16 @@ class Intents final : public tree::KeptRows {
   using Map = absl::btree_map<Name, Entry<Message>>;
 
   void insert(pb::Pin pin, uint64_t arrival);
+  // False if there was no such entry.
   template <typename Message>
-  void remove(Map<Message>& map, Name name);
+  bool remove(Map<Message>& map, Name name);
+  size_t bucket_of(std::string_view key) const;
 
   Map<pb::Pin> exclusive_;
   Map<pb::Pin> shared_;
   Map<pb::CommitRecord> commits_;
+  // By a hash of the key: how many pins there are. Most searches need look no further.
+  std::array<uint32_t, 1024> pin_counts_{};
   // About the memory that they take. The figure is the same on every replica.
   size_t bytes_ = 0;
   uint64_t arrivals_ = 0;

@@ -237,11 +237,11 @@ void StepRun::record_commit(std::string_view deciding_key, std::string_view step
   new_commit_ = std::move(commit);
 }
 
-Verdict StepRun::prepare(const LoggedWrite& write, uint64_t now_ms) {
+Verdict StepRun::prepare(const LoggedWrite& write, const pb::Prepare& request, uint64_t now_ms) {
   clear(write.leaf_hint);
   part_result_.Clear();
-  pb::Prepare request;
-  parse_coordination(write, request);
+  sharer_of_key_.clear();
+  int sharer = 0;
   replaced_intent_ = request.replaced_intent();
   evaluation_.ignore_pins_of(replaced_intent_);
   for (walk::StepReader steps(write.value);
@@ -259,6 +259,10 @@ Verdict StepRun::prepare(const LoggedWrite& write, uint64_t now_ms) {
     } else {
       evaluation_.add(steps.index(), *step, *owned);
     }
+    if (sharer < request.further_size() && request.further(sharer).first_step() == steps.index()) {
+      sharer++;
+    }
+    sharer_of_key_.resize(evaluation_.keys().size(), sharer);
   }
   const uint64_t holds_from_ms = std::max(now_ms, write.ttl_from_ms);
   as_of_ms_ = request.as_of_ms() != 0 ? std::min(request.as_of_ms(), now_ms) : now_ms;
@@ -269,10 +273,12 @@ Verdict StepRun::prepare(const LoggedWrite& write, uint64_t now_ms) {
 
   part_result_.set_intent(request.intent());
   for (const Evaluation::Key& key : evaluation_.keys()) {
+    sharer = sharer_of_key_[new_pins_.size()];
     pb::Pin& pin = new_pins_.emplace_back();
     pin.mutable_key()->assign(key.key);
-    pin.set_intent(request.intent());
-    *pin.mutable_attempt() = request.attempt();
+    pin.set_intent(request.intent() + sharer);
+    *pin.mutable_attempt() =
+        sharer == 0 ? request.attempt() : request.further(sharer - 1).attempt();
     pin.set_is_exclusive(key.is_written);
     pin.set_change(key.change);
     pin.set_last_mark(marks_.last());

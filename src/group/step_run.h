@@ -61,7 +61,7 @@ class StepRun {
 
   // For a PREPARE: if the steps on keys that are served here pass, the run pins those keys. A
   // second run must give way unless the intent that it replaces still pins all its keys here.
-  Verdict prepare(const LoggedWrite& write, uint64_t now_ms);
+  Verdict prepare(const LoggedWrite& write, const pb::Prepare& request, uint64_t now_ms);
   // The time by which it has judged holds.
   uint64_t as_of_ms() const { return as_of_ms_; }
   // For a RESOLVE: the run ends some intents on those of their keys that are served here.
@@ -123,6 +123,8 @@ class StepRun {
   uint64_t as_of_ms_ = 0;
   // For each step, the part of the decision that it is in, or kLocal. Later steps are local.
   std::vector<int> part_of_step_;
+  // For each key of a PREPARE, how many of its further attempts have begun by that key's step.
+  std::vector<int> sharer_of_key_;
   std::vector<pb::Pin> new_pins_;
   // Unless this is zero, each of those replaces a pin of this intent.
   uint64_t replaced_intent_ = 0;

@@ -9,11 +9,13 @@
 // that has been touched would lose writes.
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "base/ids.h"
 #include "base/keys.h"
 #include "group/logged_write.h"
+#include "walk/steps.h"
 
 namespace roamtree::group {
 
@@ -27,12 +29,16 @@ class UntouchedSlices {
   }
   void note_write(const LoggedWrite& write, uint64_t now_ms) {
     if (slices_.empty()) return;
-    const bool has_one_key = write.traits().reach == walk::Reach::kOneKey;
-    const KeyRanges others = has_one_key ? KeyRanges{} : write.keys_touched();
+    const std::string_view steps = walk::steps_of(write.kind, write.value);
+    const bool names_its_keys = write.traits().reach == walk::Reach::kOneKey ||
+                                (!steps.empty() && write.kind != pb::Write::CLAIM);
+    const KeyRanges others = names_its_keys ? KeyRanges{} : write.keys_touched();
     std::erase_if(slices_, [&](const auto& entry) {
-      const auto& [range, forget_at_ms] = entry.second;
-      return now_ms > forget_at_ms || range.contains(write.key) ||
-             (!has_one_key && !intersection_of(others, {range}).empty());
+      const KeyRange& range = entry.second.range;
+      const auto is_inside = [&](std::string_view key) { return range.contains(key); };
+      const auto overlaps = [&](const KeyRange& keys) { return range.overlaps(keys); };
+      return now_ms > entry.second.forget_at_ms || walk::any_key_of(write.key, steps, is_inside) ||
+             std::ranges::any_of(others, overlaps);
     });
   }
   void note_seal(const KeyRange& sealed) {

@@ -146,12 +146,34 @@ class ClaimSearch final : private SpanKeys {
     }
     const uint32_t count = run_length();
     const uint32_t size = walk::size_of(*span_);
-    for (size_t last = leaf_->lower_bound(key_) + count - 1;
-         last < leaf_->count() && start + count <= size; last += count, start += count) {
+    size_t last = leaf_->lower_bound(key_) + count - 1;
+    for (; last < leaf_->count() && start + count <= size; last += count, start += count) {
       walk::advance_key(*span_, start + count - 1, key_);
       if (!leaf_->key_is(last, key_)) break;
     }
-    if (start > run_start_) RT_REACHED("claim: taken runs were skipped without a search");
+    if (start == run_start_) return start;
+    RT_REACHED("claim: taken runs were skipped without a search");
+    if (last < leaf_->count()) return start;
+    return skip_gapless_leaves(start, start + count - 1 - (last - leaf_->count()));
+  }
+
+  // The run at `start` ends beyond this leaf, and the next leaf is guessed to begin at `offset`.
+  // Replicas have different leaves at hand, so this must count leaves just as `probe` would.
+  uint32_t skip_gapless_leaves(uint32_t start, uint32_t offset) {
+    const uint32_t count = run_length();
+    while (!kLeavesPerSearch.is_reached_by(leaves_ + 1 + ended_neighbours_.size())) {
+      const tree::Node* next = group_.nodes.peek(leaf_->right());
+      if (next == nullptr || next->count() < count || !branch_->range.contains(next->low()) ||
+          next->summary().has_expired_rows(group_.now_ms) ||
+          group_.intents.blocks(next->low(), next->high(), Access::kRead) ||
+          !group_.gapless_leaves.is_filled_from(*next, *span_, offset)) {
+        break;
+      }
+      offset += next->count();
+      start += (offset - start) / count * count;
+      leaf_ = next;
+      leaves_skimmed_ = ++leaves_;
+    }
     return start;
   }
 

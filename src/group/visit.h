@@ -17,6 +17,7 @@
 
 #include "base/key_ranges.h"
 #include "group/evaluation.h"
+#include "group/gapless_leaves.h"
 #include "group/intents.h"
 #include "group/owned_branches.h"
 #include "proto/travel.pb.h"
@@ -29,6 +30,7 @@ struct Visited {
   tree::NodeSource& nodes;
   const OwnedBranches& branches;
   const Intents& intents;
+  GaplessLeaves& gapless_leaves;
   uint64_t now_ms = 0;
   // For a take whose client has found no row from its place up to this key. Otherwise empty.
   std::string_view empty_until;

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "base/bound.h"
 #include "group/testing.h"
 #include "walk/spans.h"
 #include "walk/travel.h"
@@ -101,6 +102,25 @@ TEST_F(VisitTest, AgreesWithASetAndLeavesTheTreeSound) {
     ASSERT_EQ(group.inspect(group->owned_branches().find({"seat/"})->branch), present.size());
   }
   for (const std::string& key : present) EXPECT_EQ(group.get(key), "sold");
+}
+
+// The replica that lacks nodes passes fewer leaves at once, and must still stop at the same place.
+TEST_F(VisitTest, AClaimPassesLeavesWithoutGapsAsIfItHadReadThem) {
+  for (int round = 0; round < 10; round++) claim_in_both(0, kSeats - 1, 30);
+  for (uint32_t gap = 20; gap < 280; gap += 13) {
+    // Another key takes the place of the missing one, so that its leaf has as many rows as before.
+    erase_from_both({seat(gap), seat(gap + 1)});
+    group.write(seat(gap - 1) + "x", caller_write(pb::Write::PUT, "", ++serial, group.clock_ms));
+    claim_in_both(0, kSeats - 1, 1);
+    erase_from_both({seat(gap - 1) + "x", seat(gap)});
+  }
+  const Bound& bound =
+      **std::ranges::find(Bound::all(), "leaves in a visit of a claim or a take", &Bound::name);
+  for (size_t leaves = 1; leaves < 12; leaves++) {
+    bound.set(leaves);
+    EXPECT_TRUE(claim({seats(0, 299)}, 1 + leaves % 3).has_next());
+  }
+  bound.set(bound.usual());
 }
 
 // Its range begins in a leaf of other keys, as a queue's does once its first rows have gone.

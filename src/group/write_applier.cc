@@ -238,8 +238,9 @@ VisitPlan WriteApplier::plan_visit(const LoggedWrite& write, uint64_t now_ms) co
   const std::optional<pb::Travel> travel = walk::parse_travel(write.kind, write.key, write.value);
   RT_CHECK(travel.has_value());
   const std::string_view empty_until = level_ >= kScouts ? write.next_key : "";
-  return group::plan_visit(write.kind, *travel,
-                           {nodes_, owned_branches_, intents_, now_ms, empty_until});
+  return group::plan_visit(
+      write.kind, *travel,
+      {nodes_, owned_branches_, intents_, gapless_leaves_, now_ms, empty_until});
 }
 
 bool WriteApplier::visit(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result) {
@@ -313,16 +314,17 @@ bool WriteApplier::conclude(const LoggedWrite& write, tree::Edit& edit, ApplyRes
 // and one that has been resolved is gone.
 bool WriteApplier::write_part(const LoggedWrite& write, tree::Edit& edit,
                               ApplyResult& apply_result) {
-  uint64_t date_ms = 0;
-  bool fetches = false;
+  prepare_.Clear();
   if (write.kind == pb::Write::PREPARE) {
-    const auto request = parsed<pb::Prepare>(write.coordination);
-    date_ms = request.date_ms();
-    fetches = request.fetches();
-    if (is_kept_out(write, date_ms, apply_result)) return true;
+    RT_CHECK(prepare_.ParseFromArray(write.coordination.data(),
+                                     static_cast<int>(write.coordination.size())));
+    const auto is_barred = [&](const auto& part) {
+      return is_kept_out(write, part.date_ms(), apply_result);
+    };
+    if (is_barred(prepare_) || std::ranges::any_of(prepare_.further(), is_barred)) return true;
   }
   const Verdict verdict = write.kind == pb::Write::PREPARE
-                              ? step_run_.prepare(write, time_.now_ms())
+                              ? step_run_.prepare(write, prepare_, time_.now_ms())
                               : step_run_.resolve(write);
   apply_result.held_up = verdict == Verdict::kHeldUp;
   if (verdict == Verdict::kHeldUp || verdict == Verdict::kNodeMissing) return apply_result.held_up;
@@ -341,13 +343,14 @@ bool WriteApplier::write_part(const LoggedWrite& write, tree::Edit& edit,
   const auto note_date = [&](uint64_t used_ms) {
     if (used_ms != 0 && !time_.is_too_new(write.key, used_ms)) time_.note_used(used_ms);
   };
-  note_date(date_ms);
+  note_date(prepare_.date_ms());
+  std::ranges::for_each(prepare_.further(), note_date, &pb::Prepare::Further::date_ms);
   if (write.kind == pb::Write::RESOLVE)
     std::ranges::for_each(step_run_.resolved_dates_ms(), note_date);
   commit_step_run(edit.row_change());
   apply_result.result.set_done(verdict == Verdict::kPassed);
   serialize(step_run_.part_result(), *apply_result.result.mutable_value());
-  if (fetches) {
+  if (prepare_.fetches()) {
     pb::PartResult rest;
     rest.set_barred_through_ms(time_.last_barred_ms(pb::DateSet::RESTORED));
     rest.AppendToString(apply_result.result.mutable_value());

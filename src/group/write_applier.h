@@ -152,6 +152,9 @@ class WriteApplier {
 
   // During `redo`: the write that was logged.
   const LoggedWrite* redone_ = nullptr;
+  // Reused for each write.
+  pb::Prepare prepare_;
+  mutable GaplessLeaves gapless_leaves_;
   StepRun step_run_{nodes_, owned_branches_, intents_, given_ends_, marks_, level_};
 };
 

@@ -29,6 +29,10 @@ constexpr size_t most_output_bytes(FeatureLevel level) {
   return kMaxResultBytes + (level >= kRoomForClaims ? kMaxValueBytes : 0);
 }
 
+// How many attempts may share a PREPARE or a RESOLVE, and how many steps each may then have.
+inline constexpr size_t kMostSharers = 64;
+inline constexpr size_t kMostStepsOfASharer = kMaxSteps / kMostSharers;
+
 // As AtomicStep, but it owns none of its bytes. An insert-any is packed as a *series* of
 // *candidates*, one for each key of its span and in their order, so that every step has one key.
 struct StepView {

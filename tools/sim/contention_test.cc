@@ -150,6 +150,64 @@ TEST_F(Contention, AWatcherSeesEverySum) {
   EXPECT_EQ(seen, 200);
 }
 
+// Sales that are decided in one group, and each have an order of their own in another.
+class SharedPrepares : public Contention {
+ protected:
+  static std::string order(int number) { return fmt::format("m{:03}", number); }
+  std::vector<const Pending*> begin_sales() {
+    return begin_all(200, [](int number) {
+      return Steps{S::put(fmt::format("a{}", number), ""), S::add(order(number), number + 1)};
+    });
+  }
+};
+
+TEST_F(SharedPrepares, EachPartGetsItsOwnResult) {
+  const auto calls = begin_sales();
+  for (int number = 0; number < 200; number++) {
+    const Result result = end(*calls[number]);
+    ASSERT_TRUE(result.ok()) << result.message;
+    EXPECT_EQ(result.rows[0].value, std::to_string(number + 1));
+    EXPECT_EQ(get(order(number)), std::to_string(number + 1));
+  }
+  EXPECT_LT(total("prepares"), 20);
+}
+
+TEST_F(SharedPrepares, APartThatFailsStopsNoOther) {
+  ASSERT_TRUE(run({S::put(order(70), "no number")}).ok());
+  const auto calls = begin_sales();
+  for (int number = 0; number < 200; number++) {
+    EXPECT_EQ(end(*calls[number]).outcome, number == 70 ? Outcome::kBadInput : Outcome::kDone);
+  }
+  EXPECT_EQ(get("a70"), std::nullopt);
+  EXPECT_EQ(total("attempts"), 200);
+}
+
+TEST_F(SharedPrepares, ACutMayDivideThem) {
+  Trap& prepares = cluster.intercept(is_prepare);
+  const auto calls = begin_sales();
+  ASSERT_TRUE(cluster.wait_for(prepares));
+  ASSERT_EQ(cluster.move({order(30), order(150)}, cluster.owner_of("t")), "");
+  prepares.release();
+  EXPECT_EQ(sums_of(calls), one_to(200));
+}
+
+// Only the sweep is left to end the intents, and it must ask each one's own attempt.
+TEST_F(SharedPrepares, EachIntentEndsAsItsOwnAttemptHas) {
+  Trap& resolutions = cluster.intercept([](const Message& message) {
+    return message.continuation().write().kind() == pb::Write::RESOLVE;
+  });
+  const auto calls = begin_all(200, [](int number) {
+    return Steps{S::insert(fmt::format("a{}", number / 2), ""), S::put(order(number), "")};
+  });
+  std::vector<bool> has_won;
+  for (const Pending* call : calls) has_won.push_back(end(*call).ok());
+  EXPECT_EQ(std::ranges::count(has_won, true), 100);
+  for (int number = 0; number < 200; number++) {
+    EXPECT_EQ(get(order(number)).has_value(), has_won[number]) << number;
+  }
+  resolutions.release();
+}
+
 TEST_F(Contention, AWriteThatFailsInItsOwnGroupAsksNoOtherAndIsRecorded) {
   ASSERT_TRUE(run({S::put("a", "sold")}).ok());
   const AtomicOptions options{.request_id = cluster.new_request_id()};

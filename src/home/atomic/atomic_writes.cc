@@ -93,7 +93,10 @@ replica::LogIndex& AtomicWrites::last_write_to(std::string_view key) {
 bool AtomicWrites::prepare(pb::Continuation& continuation, const group::OwnedBranch& owned,
                            Instant now) {
   prepare_.ParseFromString(continuation.write().coordination());
-  if (prepare_.fetches() && leadership_.group().level() < kJointAttempts) return false;
+  if ((prepare_.fetches() || !prepare_.further().empty()) &&
+      leadership_.group().level() < kJointAttempts) {
+    return false;
+  }
   const Reservations::Waiter waiter = PinGate::identify(continuation, prepare_);
   const bool is_second_run = prepare_.replaced_intent() != 0;
   const PinGate::Asker asker{prepare_.has_other_intents() ? &prepare_.attempt() : nullptr,
@@ -151,6 +154,7 @@ Instant AtomicWrites::turn(Instant now) {
   }
   if (gate_.awaits_revocable_pins()) wake = std::min(wake, next_revocation_);
   wake = std::min(wake, resolver_.turn(now));
+  coordinator_.flush();
   resolver_.flush();
   requests_.flush();
   return requests_.has_unsent() ? now : wake;

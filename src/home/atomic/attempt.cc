@@ -4,12 +4,18 @@
 
 #include <algorithm>
 
+#include "group/retry_records.h"
 #include "walk/steps.h"
 
 namespace roamtree::home {
 
 uint32_t Attempt::timeout_ms() const {
   return std::min(std::max(write.timeout_ms(), write.age_ms()), kLongestPartMs);
+}
+
+uint64_t Attempt::date_ms() const {
+  if (!write.write().has_caller_id()) return 0;
+  return group::request_date_ms(group::LoggedWrite::of(write.key(), write.write()));
 }
 
 Part Attempt::steps_where(

@@ -3,7 +3,6 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <deque>
 #include <optional>
 #include <set>
 #include <span>
@@ -69,6 +68,8 @@ struct Attempt {
   void take_results(const Part& part, pb::PartResult& result, FeatureLevel level);
   // How long a part is given, before any allowance for slow disks.
   uint32_t timeout_ms() const;
+  // As in pb::Prepare.
+  uint64_t date_ms() const;
 
   pb::Continuation write;
   pb::Attempt name;
@@ -87,10 +88,10 @@ struct Attempt {
   int sent = 0;
   int awaited = 0;
   // The keys that it is yet to take in their order, and whether its routes have just proved wrong.
-  std::deque<std::string> unasked_keys;
+  std::vector<std::string> unasked_keys;
   bool asks_for_one_key = false;
   // The second runs that must wait for those before them. They lack their steps.
-  std::deque<Part> unasked_runs;
+  std::vector<Part> unasked_runs;
   // The keys that it leaves to a joint attempt, and how often that has found its own keys pinned.
   std::set<std::string, std::less<>> fetched_keys;
   int setbacks = 0;

@@ -9,14 +9,14 @@
 //      PREPARE write, all at once. A group runs the steps on the keys that it serves. If they pass,
 //      it changes no row, but keeps an *intent*, which pins those keys (group/intents.h). The home
 //      that logs an intent gives it a random name. Steps on keys that have moved are sent again.
+//      The parts of many attempts may share one write (shared_prepares.h).
 //   2. Decide. The home logs the write itself, with a *decision* that lists the intents. Applying
 //      that checks the request ID and runs the group's own steps. If they pass too, the same entry
 //      changes their rows, and stores the retry record and a *commit record*. That is the instant
 //      at which the whole write takes effect. If any step fails, only the retry record is stored.
 //   3. Answer. The caller is answered, as for any write.
 //   4. Resolve. The home sends each intent a RESOLVE write, by key, since a cut may have divided
-//   it.
-//      That makes the intent's changes if it is in the commit record, and removes its pins.
+//      it. That makes the intent's changes if it is in the commit record, and removes its pins.
 //   5. Forget. Once every intent in a commit record has been resolved, the record is dropped.
 //
 // So a write seldom pins a key in its deciding group, and a counter that comes first is as fast as
@@ -42,16 +42,14 @@
 //   1. Only the home that began an attempt logs its decision, once, and in the same term. A later
 //      home has applied that entry before it answers anybody, or the entry never commits.
 //   2. A decision commits only if its key's branch has the epoch that it had when the attempt
-//   began.
-//      So no other group has served that key meanwhile.
+//      began. So no other group has served that key meanwhile.
 //   3. A commit record moves with its key, and is kept until all its intents have been resolved.
 //      An intent that is made again, by a repeated message, has another name, and so aborts.
 //   4. From an intent until its resolution, nobody changes its keys, and nobody reads those that it
 //      writes: not a lookup, a scan, a mirror or another step (pin_gate.h). Pins move with their
 //      keys.
 //   5. However many attempts a request has, each decision meets the same retry record, so at most
-//   one
-//      commits. An attempt that aborts leaves no record, and is not the request's outcome.
+//      one commits. An attempt that aborts leaves no record, and is not the request's outcome.
 //
 // Failures:
 //
@@ -70,8 +68,7 @@
 //   - The caller has no part in any step, so its death changes nothing.
 //   - While the deciding group is away, the pinned keys wait, and are reported as an outage.
 //   - A rescue may lose a commit record or an intent. The rest of the write is then resolved by
-//   what
-//     is left, so nothing stays pinned, but the write may be half applied.
+//     what is left, so nothing stays pinned, but the write may be half applied.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -108,6 +105,8 @@ class Coordinator {
   // Whether an attempt that is ready rests on a hold whose end is near.
   bool is_near_an_end() const { return is_near_an_end_; }
   Instant turn(Instant now);
+  // Call this at the end of each turn.
+  void flush() { parts_.flush(); }
   // Adds the writes that have not been logged.
   void step_down(std::vector<pb::Continuation>& waiting);
 

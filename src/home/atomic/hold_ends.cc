@@ -19,8 +19,14 @@ bool is_blind(const group::LoggedWrite& write) {
          !write.return_previous;
 }
 
+// All ends up to this one have the same consequences for a write that is logged now.
+bool is_near(uint64_t end_ms, const Leadership& group) {
+  return tree::has_expired(end_ms, group.time_ms() + kLongestUnseenPause / 1ms);
+}
+
 // The first end after the group's time among these keys below a node, in which no hold ends before
-// `earliest_ms`. It may be too early, since only the nodes at the edges of the keys are read.
+// `earliest_ms`. It may be too early, since only the nodes at the edges of the keys are read,
+// and the search stops at any end that is near.
 uint64_t first_end_below(NodeId id, uint64_t earliest_ms, const KeyRange& keys,
                          const Leadership& group) {
   if (earliest_ms == tree::kNoExpiry) return earliest_ms;
@@ -31,7 +37,9 @@ uint64_t first_end_below(NodeId id, uint64_t earliest_ms, const KeyRange& keys,
   const size_t end = node->count_below(keys.high);
   const uint64_t time_ms = group.time_ms();
   uint64_t first_ms = tree::kNoExpiry;
-  for (size_t index = begin; index < end; index++) {
+  for (size_t place = begin; place < end; place++) {
+    // The edges come last, since they take a descent.
+    const size_t index = place + 1 < end ? place + 1 : begin;
     uint64_t end_ms =
         node->is_leaf() ? node->expiry_at(index) : node->child_summary(index).earliest_expiry;
     if (node->is_leaf()) {
@@ -39,6 +47,7 @@ uint64_t first_end_below(NodeId id, uint64_t earliest_ms, const KeyRange& keys,
     } else if (index == begin || index + 1 == end) {
       end_ms = first_end_below(node->child_id(index), end_ms, keys, group);
     }
+    if (is_near(end_ms, group)) return std::min(end_ms, time_ms);
     first_ms = tree::earlier_expiry(first_ms, end_ms);
   }
   return first_ms;
@@ -59,6 +68,7 @@ uint64_t first_end_ahead(const pb::Continuation& write, const Leadership& leader
     if (!is_below(keys.low, branch.range.high)) continue;
     first_ms = tree::earlier_expiry(
         first_ms, first_end_below(branch.root, branch.summary.earliest_expiry, keys, leadership));
+    if (is_near(first_ms, leadership)) return first_ms;
   }
   // A pin's resolution may be ahead of the write in the log.
   group.intents().visit_pins(keys.low, keys.high, group::Access::kRead,

@@ -16,8 +16,7 @@
 // Invariants, beside those of coordinator.h:
 //
 //   - Only the home that logged the record adds to it, and nothing else comes between in the log.
-//   So
-//     whoever finds the record later finds it complete, even if only some members were committed.
+//     So whoever finds the record later finds it complete, even if only some members committed.
 //   - Each member meets its own retry record, and has its own outcome.
 //   - It never waits for a member. One that cannot be decided now is left for the next.
 //   - A home waits for a key in at most one joint attempt at a time, so it takes few turns.

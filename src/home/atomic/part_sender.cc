@@ -25,6 +25,22 @@ void go_at_least(Way way, Attempt& attempt) {
 
 }  // namespace
 
+PartSender::PartSender(const Collaborators& home, JointAttempts& joints, Callbacks callbacks)
+    : home_(home),
+      joints_(joints),
+      callbacks_(std::move(callbacks)),
+      shared_(home, {.find = callbacks_.find,
+                     .send_alone =
+                         [this](Attempt& attempt, Part part) {
+                           attempt.awaited--;
+                           send(attempt, std::move(part), pb::Prepare::NEVER);
+                         },
+                     .take_answer =
+                         [this](uint64_t id, const Part& part, Instant asked_at,
+                                const pb::Reply& reply, pb::PartResult& result) {
+                           take_answer(id, part, pb::Prepare::NEVER, asked_at, reply, result);
+                         }}) {}
+
 void PartSender::ask_for_far_keys(Attempt& attempt) {
   const std::string_view steps = walk::steps_of(attempt.write);
   const bool has_candidates = walk::has_candidates(steps);
@@ -91,16 +107,21 @@ void PartSender::ask_at_once(Attempt& attempt, const Part& part) {
     walk::append_step(*step, smaller.steps);
   }
   attempt.sent += static_cast<int>(by_group.size());
-  const bool is_older = attempt.lessons.way == Way::kWaitDie;
   for (auto& [group, smaller] : by_group) {
-    send(attempt, std::move(smaller),
-         is_older ? pb::Prepare::FOR_LATER_ATTEMPTS : pb::Prepare::NEVER);
+    if (attempt.lessons.way == Way::kWaitDie) {
+      send(attempt, std::move(smaller), pb::Prepare::FOR_LATER_ATTEMPTS);
+    } else if (SharedPrepares::may_share(smaller)) {
+      attempt.awaited++;
+      shared_.add(attempt, group, std::move(smaller));
+    } else {
+      send(attempt, std::move(smaller), pb::Prepare::NEVER);
+    }
   }
 }
 
 void PartSender::ask_in_order(Attempt& attempt, const Part& part) {
   RT_REACHED("atomic: an attempt took its keys in order");
-  std::deque<std::string>& keys = attempt.unasked_keys;
+  std::vector<std::string>& keys = attempt.unasked_keys;
   for (walk::StepReader steps(part.steps); const auto step = steps.next();) {
     keys.emplace_back(step->key);
   }
@@ -113,12 +134,12 @@ void PartSender::ask_in_order(Attempt& attempt, const Part& part) {
 void PartSender::ask_for_next(Attempt& attempt) {
   if (!attempt.unasked_runs.empty()) {
     Part again = std::move(attempt.unasked_runs.front());
-    attempt.unasked_runs.pop_front();
+    attempt.unasked_runs.erase(attempt.unasked_runs.begin());
     again.steps = attempt.steps_at(again.indexes).steps;
     attempt.sent++;
     return send(attempt, std::move(again), pb::Prepare::FOR_LATER_ATTEMPTS);
   }
-  const std::deque<std::string>& keys = attempt.unasked_keys;
+  const std::vector<std::string>& keys = attempt.unasked_keys;
   if (keys.empty()) return;
   const GroupId group = home_.requests.likely_group_of(keys.front());
   auto end = keys.begin() + 1;
@@ -140,26 +161,22 @@ void PartSender::send(Attempt& attempt, Part part, pb::Prepare::Waiting waiting)
   coordination_.set_as_of_ms(part.as_of_ms);
   coordination_.set_compares_ends(true);
   coordination_.set_waiting(waiting);
-  const pb::Write& write = attempt.write.write();
-  coordination_.set_date_ms(write.has_caller_id() ? group::request_date_ms(group::LoggedWrite::of(
-                                                        attempt.write.key(), write))
-                                                  : 0);
+  coordination_.set_date_ms(attempt.date_ms());
   pb::Continuation request =
       home_.requests.make_write(pb::Write::PREPARE, part.steps, serialize(coordination_));
   request.set_owner(attempt.write.owner());
   // A part waits for half of its timeout.
   const uint64_t timeout_ms = attempt.timeout_ms() + 2 * part.ahead_ms;
-  home_.requests.send(
-      std::move(request), std::min<uint64_t>(timeout_ms, kLongestPartMs),
-      [this, id = attempt.name.id(), sent = std::move(part), waiting, at = home_.clock.now()](
-          const pb::Reply& reply) { take_answer(id, sent, waiting, at, reply); });
+  home_.requests.send(std::move(request), std::min<uint64_t>(timeout_ms, kLongestPartMs),
+                      [this, id = attempt.name.id(), sent = std::move(part), waiting,
+                       at = home_.clock.now()](const pb::Reply& reply) {
+                        pb::PartResult result = part_result_in(reply);
+                        take_answer(id, sent, waiting, at, reply, result);
+                      });
 }
 
 void PartSender::take_answer(uint64_t id, const Part& part, pb::Prepare::Waiting waiting,
-                             Instant asked_at, const pb::Reply& reply) {
-  pb::PartResult result;
-  const bool has_result = reply.status() == pb::Reply::DONE || reply.status() == pb::Reply::NO;
-  if (!has_result || !result.ParseFromString(reply.value())) result.Clear();
+                             Instant asked_at, const pb::Reply& reply, pb::PartResult& result) {
   // The steps that the group has run, of which only the keys are kept, and those that it has left.
   Part taken;
   Part left;

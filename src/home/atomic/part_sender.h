@@ -6,6 +6,7 @@
 #include "home/atomic/attempt.h"
 #include "home/atomic/collaborators.h"
 #include "home/atomic/joint_attempts.h"
+#include "home/atomic/shared_prepares.h"
 
 namespace roamtree::home {
 
@@ -20,14 +21,14 @@ class PartSender {
     std::function<void(Attempt&, Next, const pb::Reply&)> go_on;
   };
 
-  PartSender(const Collaborators& home, JointAttempts& joints, Callbacks callbacks)
-      : home_(home), joints_(joints), callbacks_(std::move(callbacks)) {}
+  PartSender(const Collaborators& home, JointAttempts& joints, Callbacks callbacks);
 
   // Each of these begins a stage. It has ended already if no part is then awaited.
   void ask_for_far_keys(Attempt& attempt);
   void ask_for_other_keys(Attempt& attempt);
   // Has every part run its steps again, as of so long after `now` (part_holds.h).
   void run_again(Attempt& attempt, Instant now, int64_t wait_ms);
+  void flush() { shared_.flush(); }
 
  private:
   void ask_at_once(Attempt& attempt, const Part& part);
@@ -35,7 +36,7 @@ class PartSender {
   void ask_for_next(Attempt& attempt);
   void send(Attempt& attempt, Part part, pb::Prepare::Waiting waiting);
   void take_answer(uint64_t id, const Part& part, pb::Prepare::Waiting waiting, Instant asked_at,
-                   const pb::Reply& reply);
+                   const pb::Reply& reply, pb::PartResult& result);
   Next take_busy_keys(Attempt& attempt, const Part& part, const pb::PartResult& result);
   Next take_part(Attempt& attempt, const Part& part, Part taken, Instant asked_at,
                  const pb::Reply& reply, pb::PartResult& result);
@@ -43,6 +44,7 @@ class PartSender {
   const Collaborators& home_;
   JointAttempts& joints_;
   const Callbacks callbacks_;
+  SharedPrepares shared_;
   // Reused for each part.
   pb::Prepare coordination_;
 };

@@ -44,9 +44,14 @@ Reservations::Waiter PinGate::identify(const pb::Continuation& write, uint64_t b
 
 Reservations::Waiter PinGate::identify(const pb::Continuation& write, const pb::Prepare& prepare) {
   const pb::Attempt& attempt = prepare.attempt();
+  // No attempt gets ahead by sharing a PREPARE with an earlier one.
+  uint64_t began_ms = attempt.began_ms();
+  for (const auto& further : prepare.further()) {
+    began_ms = std::max(began_ms, further.attempt().began_ms());
+  }
   return {
       .name = group::hash_with_seed(write.write().value(), group::hash_of(attempt.deciding_key())),
-      .began_ms = attempt.began_ms(),
+      .began_ms = began_ms,
       .kind = Reservations::Waiter::Kind::kPin,
       .may_return = prepare.waiting() == pb::Prepare::FOR_LATER_ATTEMPTS};
 }

@@ -29,9 +29,6 @@ constexpr size_t kMostForgottenBytes = 1 << 20;
 // So many answers of "open" between two sweeps show that attempts are waiting in a queue.
 constexpr size_t kManyOpenAnswers = 16;
 constexpr Duration kPatienceTime = 5s;
-// These keep a shared RESOLVE well formed, in its coordination's size and in its steps.
-constexpr size_t kMostSharers = 64;
-constexpr size_t kMostStepsOfASharer = kMaxSteps / kMostSharers;
 
 // The packed steps at these places, which rise.
 std::string steps_at(std::string_view packed, const google::protobuf::RepeatedField<uint32_t>& at) {
@@ -96,13 +93,13 @@ void Resolver::commit(const pb::CommitRecord& record) {
   for (const pb::CommitRecord::Intent& intent : record.intents()) {
     Remainder whole{attempt, resolution_of(record, intent), intent.keys()};
     for (walk::StepReader steps(whole.keys); steps.next();) whole.steps++;
-    if (whole.steps > kMostStepsOfASharer || !intent.rows().empty()) {
+    if (whole.steps > walk::kMostStepsOfASharer || !intent.rows().empty()) {
       resolve_for_commit(std::move(whole));
       continue;
     }
     const GroupId group = requests_.likely_group_of(walk::first_key_of(whole.keys));
     auto& sharers = unsent_[{group, record.label()}];
-    if (sharers.size() == kMostSharers) resolve_together(std::exchange(sharers, {}));
+    if (sharers.size() == walk::kMostSharers) resolve_together(std::exchange(sharers, {}));
     sharers.push_back(std::move(whole));
   }
 }
