@@ -76,14 +76,19 @@ void explain_claim(Client& client, const ClaimRequest& request) {
   Itinerary itinerary(client);
   for (const Span& span : file.spans()) {
     itinerary.add_range({key_of(span, span.first), successor_of(key_of(span, span.last))},
-                        "inserts the first run, or else records that it passed and goes on");
+                        request.apart
+                            ? "notes the absent keys, and goes on if they are too few"
+                            : "inserts the first run, or else records that it passed and goes on");
   }
   if (request.steps_path) {
     itinerary.add_steps(StepFile(*request.steps_path).steps(), [](bool) -> std::string_view {
       return "checks these steps, and pins their keys unless the run is in this group";
     });
   }
-  itinerary.print("It travels from home to home, and stops at the first that has a run.");
+  itinerary.print(request.apart
+                      ? "It travels from home to home until it has found enough, and inserts them "
+                        "all at one instant."
+                      : "It travels from home to home, and stops at the first that has a run.");
 }
 
 void declare_claim(CLI::App& command, ClaimRequest& request) {
