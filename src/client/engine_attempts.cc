@@ -16,6 +16,8 @@ namespace {
 // those, the timeout doubles with each unanswered attempt, at most kMostDoublings times.
 constexpr int kTimeoutsBeforeDoubling = 5;
 constexpr int kMostDoublings = 2;
+// A write that has waited in vain for a key allows more time, or its repeats would slow the queue.
+constexpr int kDoublingsInAQueue = 2;
 // A chunk of a load is thousands of rows, and may queue behind many others.
 constexpr int kLoadTimeoutFactor = 5;
 // A call fetches its route again after any unanswered attempt, and once in this many refusals.
@@ -188,9 +190,10 @@ void Engine::attempt(PendingCall& pending) {
                                   write.session_id().sequence(), write.nonce()});
   }
 
-  Duration attempt_timeout =
-      settings_.attempt_timeout *
-      (1 << std::clamp(pending.timeouts - kTimeoutsBeforeDoubling, 0, kMostDoublings));
+  const int doublings =
+      std::clamp(pending.timeouts - kTimeoutsBeforeDoubling,
+                 pending.contended_key.empty() ? 0 : kDoublingsInAQueue, kMostDoublings);
+  Duration attempt_timeout = settings_.attempt_timeout * (1 << doublings);
   if (walk::is_load(continuation_)) attempt_timeout *= kLoadTimeoutFactor;
   pending.awaited_since = now;
   pending.attempt_timeout = attempt_timeout;
