@@ -114,8 +114,8 @@ TEST_F(VisitTest, AClaimPassesLeavesWithoutGapsAsIfItHadReadThem) {
     claim_in_both(0, kSeats - 1, 1);
     erase_from_both({seat(gap - 1) + "x", seat(gap)});
   }
-  const Bound& bound =
-      **std::ranges::find(Bound::all(), "leaves in a visit of a claim or a take", &Bound::name);
+  const Bound& bound = **std::ranges::find(
+      Bound::all(), "bound: leaves in a visit of a claim or a take", &Bound::name);
   for (size_t leaves = 1; leaves < 12; leaves++) {
     bound.set(leaves);
     EXPECT_TRUE(claim({seats(0, 299)}, 1 + leaves % 3).has_next());
