@@ -24,6 +24,7 @@
 #include "sim/simulated_admin.h"
 #include "sim/simulated_client.h"
 #include "sim/simulated_server.h"
+#include "sim/unvouched_lags.h"
 #include "sim/world/world.h"
 
 namespace roamtree::sim {
@@ -146,8 +147,8 @@ class Cluster {
   // What the clients have sent and got back.
   check::History& history() { return history_; }
   [[nodiscard]] std::string check_history() const;
-  // How long after its expiry time that lets a call which ended then find a hold.
-  Duration excused_lateness(Instant end) const;
+  // How long after its expiry time that lets a call which ended then find a hold on this key.
+  Duration excused_lateness(std::string_view key, Instant end) const;
 
  private:
   void look_at(SimulatedServer& server);
@@ -163,9 +164,7 @@ class Cluster {
   std::function<void(SimulatedServer&)> watch_;
   // When the wall clock of a server was first wrong.
   Instant walls_wrong_from_ = kNever;
-  // The most that a group with many demoted members has been behind, and when one first was.
-  Duration unvouched_lag_{};
-  Instant unvouched_since_ = kNever;
+  UnvouchedLags unvouched_lags_;
   Duration skipped_{};
   Duration furthest_{};
   Instant skip_is_known_at_{};

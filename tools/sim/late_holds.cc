@@ -55,7 +55,7 @@ std::map<KeyValue, WallTime> known_expiry_times(const check::History& history) {
 }  // namespace
 
 std::string find_late_hold(const check::History& history, Duration grace,
-                           const std::function<Duration(Instant)>& excused) {
+                           const std::function<Duration(std::string_view, Instant)>& excused) {
   const std::map<KeyValue, WallTime> known = known_expiry_times(history);
   // A retry gets the result of the first attempt. Calls are in the order of their starts.
   std::map<std::string_view, Instant> first_starts;
@@ -64,12 +64,12 @@ std::string find_late_hold(const check::History& history, Duration grace,
     const Instant start = call.request_id.empty()
                               ? call.start
                               : first_starts.try_emplace(call.request_id, call.start).first->second;
-    const Duration excuse = excused ? excused(call.end) : 0s;
     const bool reads = call.kind == Kind::kGet || call.kind == Kind::kScan;
     for_each_row_found(call, [&](KeyValue row, std::optional<WallTime> expiry) {
       if (!expiry && known.contains(row)) expiry = known.at(row);
       if (!expiry || !failure.empty()) return;
       const Duration late = start.time_since_epoch() - (*expiry - MachineClock::kBeginning);
+      const Duration excuse = excused ? excused(row.first, call.end) : 0s;
       if (late - (reads ? grace : 0s) < excuse) return;
       failure = fmt::format("expiry: a call found a hold that had ended {:.1f} ms earlier\n  {}\n",
                             late / 1.0ms, describe(call));

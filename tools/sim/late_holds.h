@@ -13,8 +13,9 @@ namespace roamtree::sim {
 
 // Describes the first such call, or returns "". A write may find no hold whose time had come when
 // the write began, and a read none whose time had come `grace` earlier. Faults of clocks add
-// `excused(end)` to that, for a call that ended then.
-std::string find_late_hold(const check::History& history, Duration grace,
-                           const std::function<Duration(Instant)>& excused = nullptr);
+// `excused(key, end)` to that, for a hold on that key and a call that ended then.
+std::string find_late_hold(
+    const check::History& history, Duration grace,
+    const std::function<Duration(std::string_view, Instant)>& excused = nullptr);
 
 }  // namespace roamtree::sim
