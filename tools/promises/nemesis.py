@@ -2,13 +2,14 @@
 
 import collections, contextlib, glob, traceback
 from pathlib import Path
-import clocks, faults, restores, sizes, stalls, standby
+import clocks, conversions, faults, restores, sizes, stalls, standby
 from cluster import *
 
 counters, watching = collections.Counter(), True
 COUNTED = "relayed mirrored_reads mirrored_changes checks moves stale_routes shipped_on replicas_set_aside".split()
 COUNTED += ["witnessed_batches", "leader_stalls"]
 FAULTS = vars(faults) | vars(sizes) | vars(stalls) | vars(standby) | vars(clocks) | vars(restores)
+FAULTS |= vars(conversions)
 
 
 def give_up(*_):
