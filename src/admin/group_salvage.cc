@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/serialize.h"
+#include "base/uuid.h"
 #include "routing/routes.h"
 
 namespace roamtree::admin {
@@ -70,7 +71,12 @@ KeyRanges GroupSalvage::Copy::leftovers() const {
   return intersection_of(routing::to_ranges(answer->lost()), routing::to_ranges(answer->filled()));
 }
 
-void GroupSalvage::surveyed(const ClusterStatus::Group& group) {
+uint64_t GroupSalvage::used_until_ms() const {
+  return has_later_rows_ ? began_ms_ + kMostFutureMs : 0;
+}
+
+void GroupSalvage::surveyed(const ClusterStatus::Group& group, uint64_t began_ms) {
+  began_ms_ = began_ms;
   if (!is_done_ && group.era >= era_) {
     is_done_ = true;
     if (!is_installing()) {
@@ -465,6 +471,7 @@ pb::SalvageRequest& GroupSalvage::request_to(const std::string& server, uint32_t
   request.set_group(raw(group_));
   request.set_slot(slot);
   request.set_era(raw(era_));
+  request.set_used_until_ms(used_until_ms());
   return request;
 }
 

@@ -43,7 +43,8 @@ class GroupSalvage {
 
   // For group 0: its new directory is to have these too.
   void also_list(HiddenGroups hidden) { hidden_ = std::move(hidden); }
-  void surveyed(const ClusterStatus::Group& group);
+  // `began_ms` is when the rescue began, by most clocks.
+  void surveyed(const ClusterStatus::Group& group, uint64_t began_ms);
   // Returns whether the answer shows progress, or that the server is at work.
   bool receive(PeerId from, const pb::SalvageAnswer& answer);
 
@@ -69,7 +70,8 @@ class GroupSalvage {
   // The keys whose last writes may have had other results in the group (control/replay_doubts.h).
   const KeyRanges& doubtful() const { return doubtful_; }
   // Some rows may hold writes from beyond the group's log, whose request IDs it knows nothing of.
-  bool has_later_rows() const { return has_later_rows_; }
+  // Those are dated no later than this. Otherwise it is zero.
+  uint64_t used_until_ms() const;
 
  private:
   struct Copy {
@@ -137,6 +139,7 @@ class GroupSalvage {
   bool is_installing_ = false;
   bool is_done_ = false;
   bool has_later_rows_ = false;
+  uint64_t began_ms_ = 0;
   std::string source_;
   KeyRanges lost_;
   // The keys that no copy was sure to have up to date, before any was filled, and the base for

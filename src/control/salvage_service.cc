@@ -113,7 +113,7 @@ bool recover(const replica::QuarantinedData& remains, SalvagedGroup& group) {
 }
 
 // The salvage of one quarantined copy, or of no copy for a group that begins again empty. Every
-// method blocks, except the constructor and `is_ready_for`.
+// method blocks, except the constructor, `note_dates_used_until` and `is_ready_for`.
 class SalvageService::Salvage {
  public:
   Salvage(store::Quarantine& quarantine, store::QuarantineId id, uint64_t cluster)
@@ -138,6 +138,9 @@ class SalvageService::Salvage {
     return answer;
   }
 
+  // Only while no other method runs.
+  void note_dates_used_until(uint64_t ms) { used_until_ms_ = std::max(used_until_ms_, ms); }
+
   bool is_ready_for(const pb::SalvageRequest::Install& install) const {
     return group_ && wanted() == routing::to_ranges(install.lost()) &&
            (!install.has_last() || position_of(install.last()) == end_);
@@ -149,7 +152,7 @@ class SalvageService::Salvage {
   store::Status write_store(const pb::Command& step, const pb::Config& config, PeerId self) {
     if (!group_) group_.emplace(id_.group, nullptr);
     std::optional<SalvagedGroup::Image> image;
-    if (fill_from_later_leaves()) image = group_->revive(step, config);
+    if (fill_from_later_leaves()) image = group_->revive(step, config, used_until_ms_);
     if (!image) return {store::Status::kDamaged, "A node that was sound can no longer be read."};
     const raft::Term term{first_of(Era{step.rescue().era()})};
     const replica::Checkpoint checkpoint{
@@ -361,6 +364,7 @@ class SalvageService::Salvage {
   std::optional<UnrecordedLeaves> unrecorded_;
   Mending mending_;
   bool defers_leftovers_ = false;
+  uint64_t used_until_ms_ = 0;
   // The same copy, replayed only as far as another's checkpoint.
   std::optional<SalvagedGroup> earlier_;
   raft::LogPosition earlier_end_;
@@ -411,6 +415,7 @@ void SalvageService::work_on_copy(PeerId from, const pb::SalvageRequest& request
     orphans_->note_examined(id.group, end, Era{request.era()});
   }
   if (!job.salvage) job.salvage = std::make_shared<Salvage>(quarantine_, id, transport_.cluster());
+  job.salvage->note_dates_used_until(request.used_until_ms());
   if (request.has_install() && job.salvage->is_ready_for(request.install())) {
     return install(request, job.salvage);
   }

@@ -413,7 +413,8 @@ bool SalvagedGroup::fill(const pb::SalvagedRows& rows) {
 }
 
 std::optional<SalvagedGroup::Image> SalvagedGroup::revive(const pb::Command& step,
-                                                          const pb::Config& config) {
+                                                          const pb::Config& config,
+                                                          uint64_t used_until_ms) {
   if (!use_leftovers()) return std::nullopt;
   group::Group group(id_, *this, serialize(state_));
   const bool had_begun = group.has_begun();
@@ -424,6 +425,8 @@ std::optional<SalvagedGroup::Image> SalvagedGroup::revive(const pb::Command& ste
   state_.ParseFromString(group.save());
   // The replay has not counted every write, and no copy of the new era has an earlier checkpoint.
   state_.clear_write_outcomes();
+  pb::RescueState& rescue = *state_.mutable_rescue();
+  rescue.set_used_until_ms(std::max(rescue.used_until_ms(), used_until_ms));
   // The first group begins with every key. Without them, the rescue finds and names what is lost.
   if (!had_begun && id_ != kTopGroup) state_.clear_owned_branches();
 

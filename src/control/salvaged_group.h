@@ -85,8 +85,9 @@ class SalvagedGroup final : private tree::NodeSource {
   [[nodiscard]] bool fill(const pb::SalvagedRows& rows);
 
   // Applies a rescue's first step. A group that has no configuration gets `config`, and owns no
-  // keys.
-  std::optional<Image> revive(const pb::Command& step, const pb::Config& config);
+  // keys. `used_until_ms` is as in SalvageRequest.
+  std::optional<Image> revive(const pb::Command& step, const pb::Config& config,
+                              uint64_t used_until_ms);
   tree::NodeRef read(NodeId id) const;
 
  private:

@@ -151,10 +151,8 @@ TEST(UnrecordedLeaves, ARetryDatedAheadDoesNotRunAgainAfterARefill) {
 }
 
 // The revived copy has never heard of the write, and takes its row from the later leaves.
-TEST(UnrecordedLeaves, ARetryDatedAheadDoesNotRunAgainAfterAFill) {
-  DamagedSite site;
+void leave_a_write_only_in_later_leaves(DamagedSite& site, const WriteOptions& options) {
   site.servers[0].kill();
-  const WriteOptions options = with_id_dated_ahead(site);
   ASSERT_TRUE(site.alice.put("k100", "once", options).ok());
   site.cluster.wait(2s);
   site.kill_all();
@@ -163,7 +161,30 @@ TEST(UnrecordedLeaves, ARetryDatedAheadDoesNotRunAgainAfterAFill) {
   site.lost = {site.servers[2].address()};
   site.servers[0].start();
   site.servers[1].start();
+}
+
+TEST(UnrecordedLeaves, ARetryDatedAheadDoesNotRunAgainAfterAFill) {
+  DamagedSite site;
+  const WriteOptions options = with_id_dated_ahead(site);
+  ASSERT_NO_FATAL_FAILURE(leave_a_write_only_in_later_leaves(site, options));
   expect_unknown_retry(site, options);
+}
+
+// The next run finds the rows filled in, or the group revived, and cannot see where they came from.
+TEST(UnrecordedLeaves, NorIfTheRescueIsCutShortAfterTheFill) {
+  for (const bool is_revived : {false, true}) {
+    SCOPED_TRACE(is_revived);
+    DamagedSite site;
+    const WriteOptions options = with_id_dated_ahead(site);
+    ASSERT_NO_FATAL_FAILURE(leave_a_write_only_in_later_leaves(site, options));
+    Trap& next_step = site.cluster.intercept([&](const Message& one) {
+      return is_revived ? one.control().rescue().has_settle()
+                        : one.control().salvage_request().has_install();
+    });
+    ASSERT_EQ(site.rescue().outcome, Outcome::kUnknown);
+    next_step.disarm();
+    expect_unknown_retry(site, options);
+  }
 }
 
 // The library dates its ID past the refill's bar, and so past that of the second rescue.
