@@ -50,13 +50,26 @@ A tester of that change found them on real servers. The first two were regressio
 
 **The bar also spreads through a backup.** The same tester found this second regression, which is open. The refill's dates count as used, and used dates have no keys. So a backup taken in those ten minutes carries them, and a restore bars them for every key that it restores. A write there under a new ID that the caller has dated is unknown, and does not run. By reading, that ends with the ten minutes. No mend was tried: to leave the dates out of a backup would let a retry run twice on the refilled keys, and to give them keys changes the format. `UnrecordedLeaves.KnownIssueTheBarOfARefillDoesNotSpreadThroughABackup` shows it, and is expected to fail.
 
+## A rescue that is cut short
+
+Only the command knew that a salvage had taken later rows. If it was cut short, the next run barred no dates ahead, and a retry put an old value over a later one.
+`UnrecordedLeaves.NorIfTheRescueIsCutShortAfterTheFill` showed that both before the copy was installed and after.
+
+The date now goes with the rows. The server keeps it with the copy, and writes it into the checkpoint that it makes, where any later run finds it. No entry changes it, so it needs no feature level. A server of an earlier release ignores it, and is as before.
+
+| Not taken | Why |
+|---|---|
+| Bar the dates ahead whenever an earlier run revived the group | Every repeated rescue would make callers' new IDs unknown for ten minutes |
+| Bar them whenever any rows are filled in | The same, for most salvages that name `STALE` keys |
+| Bar them as the copy is installed | The group's time is then that of its last entry, and a bar reaches only ten minutes beyond that |
+
 ## What is left
 
 1. If the leaf has changed since the asker's checkpoint, or the recordless checkpoint is the earliest, the rows are `STALE` and may be old, though the logs have the writes. To lend every leaf for the replay would be wrong, since a later one would take an `add` twice. To repeat only the logged puts and deletes was dropped on paper: without the retry records, pins and seals of that moment, nothing says whether one ran. No fix for this has been built.
 2. If no copy has its last record, but one has the checkpoint before, the group is revived from that one, and the later leaves replace none of its rows. They are named as `STALE`.
 3. Below feature level 7 a rescue takes no rows from orphans, so a group with no record at all still loses its keys.
 4. Leaves of retry records are not lent, since nothing tells their generation. Such a retry is unknown.
-5. Two of those mends rest on memory. If the servers restart between the salvage and the refill, the leaves are again skipped after an earlier rescue. If the command is cut short after a salvage has taken later rows, the next run does not bar the dates ahead for that group. The second is by reading, and has no test.
+5. One of those mends rests on memory. If the servers restart between the salvage and the refill, the leaves are again skipped after an earlier rescue.
 6. By reading: another cluster's recordless store still passes for ours if its log was copied with it.
 
 ## Tests

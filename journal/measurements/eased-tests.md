@@ -10,3 +10,19 @@
 | The expected failure of a PHP pipeline also excused an empty page | Only the delay is excused |
 | Most sanitized tests read no server's log | Any process's report fails the run ([ci](../ci.md#at-release-080)). Watches, relays, five replicas and resizing run there too. The test of a hot leaf does not: under a sanitizer its leaf never became hot |
 | The simulator accepted every watcher that fell behind | Only if some group has no running replica with all changes since the watch began, the token is 60 s old, subscriptions were made short, or the run may have a rescue. With a new home that disowns what it missed, 1 seed of 700 failed; without that, none of 800. For a while every run with short streams was excused, since seed 3172 had one entry that was larger than its stream. Now only such an entry counts as a loss of changes |
+| The simulator excused a logged lag of up to 1 s after a reboot for the holds of every group | Only for the keys that the lagging group has while it logs that lag (`UnvouchedLags`) |
+
+## Tests that 0.11.0 changed
+
+Each was read by somebody who did not write it.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The store's tests of crashes, full disks, damage and quarantine | They run for both formats | As strict. LMDB's cases keep their numbers |
+| Two tests of the audit before LMDB's commits, and one of its index | They run for LMDB alone | Accepted. A page file has neither, and must instead neither spread nor hide a flipped bit |
+| `AStalledCopyKeepsEachNodeOnceAndStillFinishes` | 400 nodes for a page file, with the same limit of four times | Accepted. Room is taken 64 pages at a time |
+| Three tests of a salvage's warnings | A page file must give no warning, and never fall back | Stricter |
+| The shim's bad page | It also fails a longer read that reaches it | Stricter |
+| `ClaimStory.WaitsForAnIntentOnItsRunWhichThenAborts` | Another key comes first | Accepted. A write that fails in its deciding group no longer makes the intent that the story needs |
+| `test_prepare_says_if_there_is_nothing_to_spread` | It expects exit code 1 | Accepted. The changelog names that |
+| The new story of a semaphore | A tenth of its first rate, with longer holds, after it fell behind | **Not accepted alone.** The first numbers must stay beside it |
