@@ -26,10 +26,10 @@ def are_all_converted() -> bool:
 
 
 def catch_a_conversion() -> bool:
-    """Stops every server as soon as one has a draft. A conversion may take only milliseconds."""
+    """Stops every server as soon as one has a draft of rows. A conversion may take only milliseconds."""
     end = now() + 60e6
     while now() < end and not are_all_converted():
-        if in_nodes("*.conversion"):
+        if any(draft.name != "0.conversion" for draft in in_nodes("*.conversion")):
             for s in servers:
                 s.send(signal.SIGSTOP)
             return True
@@ -40,10 +40,12 @@ def catch_a_conversion() -> bool:
 @tests("O4 G7")
 def conversions_interrupted(*_: Server) -> None:
     """Follows `upgrade_held`, and lets the level rise."""
+    Run.program = NEW
+    start_clients()
+    sleep(3)
     if are_all_converted():
         say("  The old program writes page files already.")
         return
-    Run.program = NEW
     servers[0].kill(signal.SIGTERM)
     start(servers[0])
     cuts = 0
