@@ -195,7 +195,7 @@ def pipeline():
                     (id for id in iter(fresh_id, None) if len(value_of(id)) < 100), len(names)
                 )
             )
-            batch, sent, failure = next(serials), now(), None
+            batch, sent, failure, before = next(serials), now(), None, None
             if overlap != "all":
                 ordered.add(batch)
             for name, id in zip(names, ids):
@@ -214,8 +214,11 @@ def pipeline():
                 log("put", name, sent, outcome_of(wrote), id=id)
                 if outcome_of(wrote) != UNKNOWN:
                     unknown.remove(value_of(id))
-                if failure and overlap != "all":
+                # The writes of one batch are in doubt together, and `observe` checks their order.
+                shares_doubt = overlap == "none" and outcome_of(wrote) == UNKNOWN and wrote == before
+                if failure and overlap != "all" and not shares_doubt:
                     check("W4", outcome_of(wrote) == REFUSED, f"{id} got {wrote} behind {failure}")
+                before = wrote
                 log_get(name, sent, read := link.reply())
                 if wrote == "OK" and outcome_of(read) <= NO:
                     check(
