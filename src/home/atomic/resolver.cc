@@ -26,6 +26,9 @@ const Bound kMostPerSweep{"resolutions in a sweep", 1000, /*least=*/1};
 constexpr size_t kCommitsWorthAnEntry = 256;
 // A command that forgets commits stays far smaller than a packet.
 constexpr size_t kMostForgottenBytes = 1 << 20;
+// So many answers of "open" between two sweeps show that attempts are waiting in a queue.
+constexpr size_t kManyOpenAnswers = 16;
+constexpr Duration kPatienceTime = 5s;
 // These keep a shared RESOLVE well formed, in its coordination's size and in its steps.
 constexpr size_t kMostSharers = 64;
 constexpr size_t kMostStepsOfASharer = kMaxSteps / kMostSharers;
@@ -44,8 +47,25 @@ std::string steps_at(std::string_view packed, const google::protobuf::RepeatedFi
 
 }  // namespace
 
+pb::Resolution resolution_of(const pb::CommitRecord& commit,
+                             const pb::CommitRecord::Intent& intent) {
+  pb::Resolution resolution;
+  resolution.set_intent(intent.name());
+  resolution.set_commits(true);
+  resolution.set_label(commit.label());
+  date_holds(commit, intent, resolution);
+  *resolution.mutable_dates_ms() = commit.dates_ms();
+  for (const pb::FetchedRow& row : intent.rows()) {
+    pb::FetchedRow& changed = *resolution.add_rows();
+    changed.set_key(row.key());
+    *changed.mutable_changes() = row.changes();
+  }
+  return resolution;
+}
+
 void Resolver::resolve(const pb::Resolution& resolution, std::string keys, Done done) {
   pb::Continuation request = requests_.make_write(pb::Write::RESOLVE, keys, serialize(resolution));
+  request.set_is_urgent(!resolution.rows().empty());
   auto handler = [this, resolution, keys = std::move(keys),
                   done = std::move(done)](const pb::Reply& reply) {
     pb::PartResult result;
@@ -69,18 +89,14 @@ void Resolver::abort(uint64_t intent, std::string keys) {
 
 void Resolver::commit(const pb::CommitRecord& record) {
   const uint64_t attempt = record.attempt();
+  if (!incomplete_.empty()) incomplete_.erase(attempt);
   if (!commits_.try_emplace(attempt, Commit{record.deciding_key(), record.intents_size()}).second) {
     return;
   }
-  pb::Resolution resolution;
-  resolution.set_commits(true);
-  resolution.set_label(record.label());
   for (const pb::CommitRecord::Intent& intent : record.intents()) {
-    resolution.set_intent(intent.name());
-    date_holds(record, intent, resolution);
-    Remainder whole{attempt, resolution, intent.keys()};
+    Remainder whole{attempt, resolution_of(record, intent), intent.keys()};
     for (walk::StepReader steps(whole.keys); steps.next();) whole.steps++;
-    if (whole.steps > kMostStepsOfASharer) {
+    if (whole.steps > kMostStepsOfASharer || !intent.rows().empty()) {
       resolve_for_commit(std::move(whole));
       continue;
     }
@@ -157,7 +173,7 @@ Instant Resolver::turn(Instant now) {
   if (!leadership_.is_followed(now)) return next_sweep_;
   forget_resolved_commits();
   resume_commits();
-  ask_about_old_intents();
+  ask_about_old_intents(now);
   return next_sweep_;
 }
 
@@ -189,7 +205,7 @@ void Resolver::resume_commits() {
   }
   size_t count = 0;
   group.intents().visit_commits([&](const pb::CommitRecord& record) {
-    if (commits_.contains(record.attempt()) ||
+    if (commits_.contains(record.attempt()) || incomplete_.contains(record.attempt()) ||
         group.owned_branches().find_served(record.deciding_key()) == nullptr ||
         kMostPerSweep.is_exceeded_by(++count)) {
       return;
@@ -199,13 +215,17 @@ void Resolver::resume_commits() {
   });
 }
 
-void Resolver::ask_about_old_intents() {
+void Resolver::ask_about_old_intents(Instant now) {
   const group::Group& group = leadership_.group();
+  // While their attempts wait in a long queue, to ask about each pin would double the work.
+  if (std::exchange(open_answers_, 0) >= kManyOpenAnswers) patient_until_ = now + kPatienceTime;
+  const uint64_t revocable_arrivals = now < patient_until_ ? sweeps_.back() : sweeps_.front();
   // By intent: one of its pins, and the keys of all.
   std::map<uint64_t, std::pair<const pb::Pin*, std::string>> old;
   group.intents().visit_pins(
       "", "", group::Access::kWrite, [&](const pb::Pin& pin, uint64_t arrival) {
-        if (arrival > swept_arrivals_ || asked_.contains(pin.intent()) ||
+        if (arrival > (pin.attempt().is_revocable() ? revocable_arrivals : sweeps_.front()) ||
+            asked_.contains(pin.intent()) ||
             group.owned_branches().find_served(pin.key()) == nullptr ||
             (!old.contains(pin.intent()) && kMostPerSweep.is_reached_by(old.size()))) {
           return;
@@ -214,21 +234,31 @@ void Resolver::ask_about_old_intents() {
         any_pin = &pin;
         walk::append_step({.key = pin.key()}, keys);
       });
-  swept_arrivals_ = group.intents().arrivals();
+  std::shift_right(sweeps_.begin(), sweeps_.end(), 1);
+  sweeps_.front() = group.intents().arrivals();
   for (auto& [intent, found] : old) ask_about(*found.first, std::move(found.second));
 }
 
-void Resolver::ask_about(const pb::Pin& pin, std::string keys) {
+void Resolver::ask_to_give_up(const pb::Pin& pin) {
+  if (asked_.contains(pin.intent())) return;
+  std::string key;
+  walk::append_step({.key = pin.key()}, key);
+  ask_about(pin, std::move(key), /*is_awaited=*/true);
+}
+
+void Resolver::ask_about(const pb::Pin& pin, std::string keys, bool is_awaited) {
   asked_.insert(pin.intent());
   pb::Continuation query;
   query.set_key(pin.attempt().deciding_key());
   query.mutable_outcome_query()->set_attempt(pin.attempt().id());
   query.mutable_outcome_query()->set_intent(pin.intent());
+  if (is_awaited) query.mutable_outcome_query()->set_awaited_key(pin.key());
   auto handler = [this, intent = pin.intent(), era = pin.attempt().era(),
                   keys = std::move(keys)](const pb::Reply& reply) {
     pb::AttemptOutcome outcome;
     if (reply.status() != pb::Reply::DONE || !outcome.ParseFromString(reply.value()) ||
         outcome.is_open() || outcome.resolution().intent() != intent) {
+      open_answers_ += outcome.is_open() ? 1 : 0;
       asked_.erase(intent);
       return;
     }
