@@ -1,6 +1,6 @@
 # An appended tail is left alone, however far behind its home is
 
-**Decision.** Each server [remembers the middle](../src/balance/moving_heat.h) of the heat in each of its groups. Heat that has passed its middle twice running, within 450 ms each time and in one direction, is *moving*.
+**Decision.** Each server [remembers the middle](../src/balance/moving_heat.h) of the heat in each of its groups. Heat that has passed its middle three times running, within 450 ms each time and in one direction, is *moving*.
 Its branch is kept out of all plans for as long as it goes on: each pass earns it 100 ms of patience, up to 2 s.
 In [the simulated fleet](openings.md#a-fleet-in-the-simulator), `append` at 600,000 then makes no move where it made 27 in 3.4 s. Its median is 67 to 92 ms where it was 96 to 187.
 One home still serves the whole tail, and is full at about that rate. So the aim of 50 ms depends on what an insert costs.
@@ -28,7 +28,7 @@ The first version took a round that held only late calls for a pass in the other
 So heat between where the tail began and where it is now counts as the tail's.
 
 That version also gave 2 s of patience at once, to heat of any size. In one simulated opening of ten, the event was left out for that long, and a call took 3.8 s.
-We infer that a few cold samples had passed by chance, and that the opening was the second pass. Hence the patience that must be earned, and a least work of a tenth of a server.
+It took two passes for enough, and the opening was the second. With patience that must be earned, the same opening waited 135 ms. Hence that, a third pass, and a least work of a tenth of a server.
 
 ## What is left
 

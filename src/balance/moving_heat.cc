@@ -10,14 +10,18 @@ namespace {
 constexpr float kShareLeftBehind = 0.1F;
 // Heat that takes longer to pass its middle stays long enough for a move to pay.
 constexpr Duration kQuickPass = 450ms;
-// But a backlog makes a tail seem slow. So each further pass earns it this much patience, up to the
-// most. Heat that has passed twice by chance is then soon free again.
+// An opening is one pass, and may follow another by chance.
+constexpr int kPassesByChance = 2;
+// A backlog makes a tail seem slow. So each further pass earns it this much patience, up to the
+// most. Heat that has passed once more by chance is then soon free again.
 constexpr Duration kPatiencePerPass = 100ms;
-constexpr int kMostPasses = 21;
+constexpr int kMostPasses = 22;
 // Less needs no relief, and its few samples would often pass by chance.
 constexpr float kLeastFollowedWork = 0.1F;
 
-Duration patience_after(int passes) { return kPatiencePerPass * (std::abs(passes) - 1); }
+Duration patience_after(int passes) {
+  return kPatiencePerPass * (std::abs(passes) - kPassesByChance);
+}
 
 absl::btree_map<GroupId, const Situation::Branch*> busiest_branches(const Situation& situation) {
   absl::btree_map<GroupId, const Situation::Branch*> busiest;
@@ -32,8 +36,7 @@ absl::btree_map<GroupId, const Situation::Branch*> busiest_branches(const Situat
 
 }  // namespace
 
-// One pass is only a jump, such as an opening.
-bool MovingHeat::Track::is_moving() const { return std::abs(passes) > 1; }
+bool MovingHeat::Track::is_moving() const { return std::abs(passes) > kPassesByChance; }
 
 void MovingHeat::Track::follow(const Heat& heat, const KeyRange& range, Instant now) {
   const auto is_left = [&](const KeyRange& behind) {
@@ -50,10 +53,11 @@ void MovingHeat::Track::follow(const Heat& heat, const KeyRange& range, Instant 
   } else if (now - since > std::max(kQuickPass, patience_after(passes))) {
     passes = 0;
   } else {
-    if (now - since > patience_after(passes)) passes = std::clamp(passes, -1, 1);
+    if (now - since > patience_after(passes))
+      passes = std::clamp(passes, -kPassesByChance, kPassesByChance);
     return;
   }
-  if (!is_moving()) start = middle;
+  if (std::abs(passes) <= 1) start = middle;
   middle = present;
   since = now;
 }

@@ -4,8 +4,8 @@
 // up. One round does not show that once the home is behind: the calls that wait at the callers are
 // spread over the keys of a second or more, and look like a hot range that stays. So this remembers
 // the middle of each group's heat, and notes when nearly all of the heat has passed it. Heat that
-// has done so twice running, quickly and in one direction, is *moving* for as long as it goes on.
-// See journal/moving-heat.md.
+// has done so three times running, quickly and in one direction, is *moving* for as long as it goes
+// on. See journal/moving-heat.md.
 #pragma once
 
 #include <absl/container/btree_map.h>

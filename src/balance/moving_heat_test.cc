@@ -68,8 +68,9 @@ TEST_F(MovingHeatTest, HeatThatStaysOrJumpsOnceASecondIsNot) {
   EXPECT_EQ(share_of_rounds_open(3s, [](uint64_t) { return 7; }), 1);
 }
 
-TEST_F(MovingHeatTest, AnOpeningThatFollowsAPassByChanceIsSoonFree) {
+TEST_F(MovingHeatTest, AnOpeningThatFollowsTwoPassesByChanceIsSoonFree) {
   share_of_rounds_open(30ms, staying_at(0));
+  share_of_rounds_open(30ms, staying_at(2000));
   share_of_rounds_open(30ms, staying_at(5000));
   share_of_rounds_open(120ms, staying_at(10'000));
   EXPECT_EQ(share_of_rounds_open(1s, staying_at(10'000)), 1);
