@@ -8,10 +8,12 @@ ulimit -c 0
 # Debian has no ioredis, and no node-redis 4. ioredis 6 needs a newer Node than Debian's, and is
 # tested where there is one.
 install_node_clients() {
-  [[ -d build/node/node_modules/ioredis5 && -d build/node/node_modules/redis4 ]] && return
+  [[ -d build/node/node_modules/ioredis5 && -d build/node/node_modules/redlock ]] && return
   command -v npm >/dev/null || install_packages node
   npm install --prefix build/node --loglevel=error --ignore-scripts --no-audit --no-fund \
-    ioredis5@npm:ioredis@5.9.2 ioredis6@npm:ioredis@6.1.0 redis4@npm:redis@4.7.1
+    ioredis5@npm:ioredis@5.9.2 ioredis6@npm:ioredis@6.1.0 redis4@npm:redis@4.7.1 ioredis@5.9.2 \
+    redlock@4.2.0 redis-semaphore@5.8.0 rate-limiter-flexible@11.10.0 connect-redis@8.1.0 \
+    express-session@1.19.0 keyv@5.6.0 @keyv/redis@5.1.6
 }
 
 # Debian 12 has no ruff.

@@ -132,6 +132,12 @@ inline constexpr FeatureLevel kTakesInPlace{9};
 // A take skips the branches that its client has found empty (client/scouts.h).
 inline constexpr FeatureLevel kScouts{9};
 
+// A step may keep its key's expiry time, or expect one (roamtree/steps.h).
+inline constexpr FeatureLevel kExpirySteps{10};
+
+// A flat lookup may ask for its leaf's stamp (client/stamped_lookups.h).
+inline constexpr FeatureLevel kStamps{10};
+
 // The request ID table has generations, is changed in place, and may take more of a slice
 // (group/id_generations.h).
 inline constexpr FeatureLevel kIdGenerations{5};

@@ -63,7 +63,7 @@ bool Coordinator::would_run_steps(const pb::Continuation& write) const {
 
 bool Coordinator::begin(pb::Continuation& write, const group::OwnedBranch& owned) {
   const FeatureLevel level = home_.leadership.group().level();
-  if (level < walk::traits_of(write).level || !home_.leadership.takes_proposals()) return false;
+  if (level < walk::level_of(write) || !home_.leadership.takes_proposals()) return false;
   if (!parked_.empty() && takes_over_parked_attempt(write)) return true;
   if (requests_under_way_.contains(request_of(write))) {
     write.set_contended_key(std::string(joints_.contended_key_of(write)));
