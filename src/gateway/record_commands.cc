@@ -178,7 +178,7 @@ Job once(Arguments& arguments, Context& context) {
   // connection.
   const Command* command = find_command(arguments.peek());
   if (command != nullptr && command->access == Command::Access::kWrite && command->plan != once &&
-      command->plan != prepare) {
+      command->plan != prepare && command->plan != prepare_spans) {
     Job job = plan_next_command(arguments, context);
     // A repeated transaction would read other values, and so would not be the same request.
     if (job.calls.size() == 1 && job.calls.front().kind != Kind::kTransaction) {

@@ -112,13 +112,14 @@ std::string render_step_values(const Result& result, std::span<const ValuedStep>
   std::string values = reply::array(steps.size());
   for (const auto& [number, gives_keys] : steps) {
     const auto numbers = std::ranges::equal_range(result.row_steps, number);
-    const auto rows =
-        std::span(result.rows).subspan(numbers.begin() - result.row_steps.begin(), numbers.size());
+    const size_t first = numbers.begin() - result.row_steps.begin();
     if (gives_keys) {
-      values += reply::array(rows.size());
-      for (const auto& row : rows) reply::append_bulk(values, row.key);
+      values += reply::array(numbers.size());
+      for (size_t row = first; row < first + numbers.size(); row++) {
+        reply::append_bulk(values, result.rows[row].key);
+      }
     } else {
-      values += rows.empty() ? reply::null(protocol) : reply::bulk(rows.front().value);
+      values += numbers.empty() ? reply::null(protocol) : reply::bulk(result.rows[first].value);
     }
   }
   return values;
