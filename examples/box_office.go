@@ -2,6 +2,7 @@
 //
 //	go run box_office.go PORT hold|extend|buy|release SEAT BUYER
 //	go run box_office.go PORT sell|refund BUYER ORDER
+//	go run box_office.go PORT cart BUYER SECONDS
 //	go run box_office.go PORT taken
 package main
 
@@ -18,6 +19,8 @@ const (
 	holdSeconds       = 600
 	seatsForEachBuyer = 6
 	seatsInAnOrder    = 4
+	seatsInACart      = 2
+	seatsInCarts      = 3
 	notHeld           = "you do not hold that seat"
 	overLimit         = "over your limit"
 )
@@ -88,6 +91,13 @@ func seatsOf(buyer, order string) (seats []string) {
 	return seats
 }
 
+func inAllRows(claim ...any) []any {
+	for _, row := range []string{"A", "B", "C"} {
+		claim = append(claim, "SPAN", "gala/"+row+"/", "01", "10")
+	}
+	return claim
+}
+
 func hold(seat, buyer string) string {
 	held := "held by " + buyer
 	before := text(once("SET", seat, held, "NX", "EX", holdSeconds, "GET"))
@@ -117,10 +127,7 @@ func buy(seat, buyer string) string {
 
 func sell(buyer, order string) string {
 	record := "order/gala/" + order
-	claim := []any{"RT.CLAIM", seatsInAnOrder, "sold to " + buyer + " in order " + order}
-	for _, row := range []string{"A", "B", "C"} {
-		claim = append(claim, "SPAN", "gala/"+row+"/", "01", "10")
-	}
+	claim := inAllRows("RT.CLAIM", seatsInAnOrder, "sold to "+buyer+" in order "+order)
 	outcome, details := steps(append(claim, "WITH",
 		"ADD", "bought/gala/"+buyer, seatsInAnOrder, "MAX", seatsForEachBuyer, "INSERT", record, buyer)...)
 	switch {
@@ -146,6 +153,16 @@ func refund(buyer, order string) string {
 	return either(outcome == "done", "refunded", "no such order")
 }
 
+// The buyer's slots end with the holds, so the limit frees itself.
+func cart(buyer, seconds string) string {
+	outcome, details := steps(append(inAllRows("RT.CLAIM", seatsInACart, "held by "+buyer, "EX", seconds), "WITH",
+		"INSERT-ANY", "cart/gala/"+buyer+"/", 1, seatsInCarts, seatsInACart, "", "EX", seconds)...)
+	if outcome == "done" {
+		return "held " + strings.Join(must(redis.Strings(details[0], nil)), " ")
+	}
+	return either(outcome == "sold-out", "sold out", overLimit)
+}
+
 func main() {
 	if os.Args[2] == "taken" {
 		for _, row := range takenSeats() {
@@ -154,6 +171,6 @@ func main() {
 		return
 	}
 	actions := map[string]func(string, string) string{
-		"hold": hold, "extend": extend, "release": release, "buy": buy, "sell": sell, "refund": refund}
+		"hold": hold, "extend": extend, "release": release, "buy": buy, "sell": sell, "refund": refund, "cart": cart}
 	fmt.Println(actions[os.Args[2]](os.Args[3], os.Args[4]))
 }

@@ -2,12 +2,15 @@
 //
 //   node box_office.js PORT hold|extend|buy|release SEAT BUYER
 //   node box_office.js PORT sell|refund BUYER ORDER
+//   node box_office.js PORT cart BUYER SECONDS
 //   node box_office.js PORT taken
 const Redis = require('ioredis');
 
 const HOLD_SECONDS = 600;
 const SEATS_FOR_EACH_BUYER = 6;
 const SEATS_IN_AN_ORDER = 4;
+const SEATS_IN_A_CART = 2;
+const SEATS_IN_CARTS = 3;
 const ROWS = ['A', 'B', 'C'].flatMap((row) => ['SPAN', `gala/${row}/`, '01', '10']);
 const NOT_HELD = 'you do not hold that seat';
 const OVER_LIMIT = 'over your limit';
@@ -71,6 +74,13 @@ const actions = {
     const [outcome] = await once('RT.ATOMIC', 'EXPECT', record, buyer, 'PUT', record, 'refunded',
       'ADD', `bought/gala/${buyer}`, -seats.length, ...seats.flatMap((seat) => ['DELETE', seat]));
     return outcome === 'done' ? 'refunded' : 'no such order';
+  },
+  // The buyer's slots end with the holds, so the limit frees itself.
+  async cart(buyer, seconds) {
+    const [outcome, seats] = await once('RT.CLAIM', SEATS_IN_A_CART, `held by ${buyer}`, 'EX', seconds, ...ROWS,
+      'WITH', 'INSERT-ANY', `cart/gala/${buyer}/`, 1, SEATS_IN_CARTS, SEATS_IN_A_CART, '', 'EX', seconds);
+    if (outcome === 'done') return `held ${seats.join(' ')}`;
+    return outcome === 'sold-out' ? 'sold out' : OVER_LIMIT;
   },
   async taken() {
     return (await takenSeats()).map(([seat, value]) => `${seat}: ${value}`).join('\n');

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import PATIENTLY, ROOT, TIMEOUT_S
+from harness import PATIENTLY, ROOT, TIMEOUT_S, wait_until
 from test_gateway_clients import NODE_MODULES
 
 GO_LIBRARIES = Path("/usr/share/gocode")
@@ -58,3 +58,8 @@ def test_the_whole_sale(new_cluster, new_gateway, program):
     assert gateway.wire()("RT.COUNT", "order/", "order0") == 6
     assert (office("refund frank 100"), office("refund frank 100")) == ("refunded", "no such order")
     assert office("sell frank 102") == "sold gala/A/03 gala/A/04 gala/A/05 gala/A/06"
+
+    assert office("refund frank 102") == "refunded"
+    assert office("cart grace 1") == "held gala/A/03 gala/A/04"
+    wait_until(lambda: gateway.wire()("RT.COUNT", "cart/", "cart0") == 0)
+    assert (office("cart grace 600"), office("cart grace 600")) == ("held gala/A/03 gala/A/04", "over your limit")
