@@ -131,7 +131,9 @@ TEST_F(SequencerTest, CallsWaitForARunningWriteThoughNothingShowsThatItsClientHa
   EXPECT_THAT(names(), ElementsAre("a"));
   end("a");
   send(5, {kPut, "seat", "e"});
-  EXPECT_THAT(names(), ElementsAre("b", "c", "d"));
+  EXPECT_THAT(names(), ElementsAre("b"));
+  end("b");
+  EXPECT_THAT(names(), ElementsAre("c", "d", "e"));
 }
 
 TEST_F(SequencerTest, OldWritesStartTogetherButAreAnsweredOnlyOnceALaterPutHasReplacedThem) {
@@ -272,6 +274,15 @@ TEST_F(SequencerTest, AWriteThatIsGivenUpUnseenJustAfterItCameKeepsItsOrder) {
   send(2, {kPut, "seat", "given up"});
   time += 50ms;
   send(3, {kPut, "seat", "sale"});
+  end("another's");
+  EXPECT_THAT(names(), ElementsAre("given up"));
+}
+
+TEST_F(SequencerTest, AReadWaitsForSuchAWriteToo) {
+  send(1, {kPut, "seat", "another's"});
+  send(2, {kPut, "seat", "given up"});
+  time += 50ms;
+  send(3, {kGet, "seat", "read"});
   end("another's");
   EXPECT_THAT(names(), ElementsAre("given up"));
 }

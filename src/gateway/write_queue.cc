@@ -53,7 +53,7 @@ WriteQueue::Verdict WriteQueue::judge(const Member& call, Instant now) {
     if (may_be_covered && has_cover) return {.needs_cover = true};
     return {*std::prev(later)};
   }
-  const Instant until = own != runs_.end() && writes <= kFewWrites ? kNever : now - kLateAfter;
+  const Instant until = writes <= kFewWrites ? kNever : now - kLateAfter;
   const bool joins_run = may_join && unstarted_peers_.lower_bound(own->second) ==
                                          unstarted_peers_.lower_bound(call.number);
   const auto old = old_write(call.connection, joins_run ? own->second : call.number, until);

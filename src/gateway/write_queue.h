@@ -5,7 +5,7 @@
 // order costs a *round*: the time of one write. Order matters only if the first may have been given
 // up when the second was sent. So a call waits for each earlier write that is running, whose client
 // may have left, or that is *old*: it may have come kLateAfter ago. If there are only a few writes,
-// they all run in turn.
+// it waits for them all.
 //
 // A hot key would then never catch up after a delay. So if the queue is too long to run one write
 // at a time within kLateAfter, a write starts together with old ones where their order is harmless:
