@@ -30,6 +30,12 @@ bool append_steps_of(const Call& call, std::vector<AtomicStep>& steps) {
   return true;
 }
 
+Call batch_of(Operation operation) {
+  operation.add_keys_of(operation.steps);
+  operation.rows = operation.steps.size();
+  return Call::of(Call::Kind::kBatch, std::move(operation));
+}
+
 }  // namespace
 
 bool BatchBuilder::add(const Call& call) {
@@ -55,10 +61,29 @@ bool BatchBuilder::add(const Call& call) {
 }
 
 Call BatchBuilder::build() && {
-  operation_.add_keys_of(operation_.steps);
-  operation_.rows = operation_.steps.size();
   operation_.first_part = std::make_shared<Call>(*first_);
-  return Call::of(Call::Kind::kBatch, std::move(operation_));
+  return batch_of(std::move(operation_));
+}
+
+size_t part_of_step(const Operation& batch, size_t index) {
+  return std::ranges::upper_bound(batch.part_ends, index) - batch.part_ends.begin();
+}
+
+Call first_parts(const Call& batch, size_t parts) {
+  const Operation& whole = *batch.operation;
+  if (parts == whole.part_ends.size()) return batch;
+  Call call;
+  if (parts < 2) {
+    call = *whole.first_part;
+  } else {
+    const auto ends = std::span(whole.part_ends).first(parts);
+    const auto steps = std::span(whole.steps).first(ends.back());
+    call = batch_of({.steps = {steps.begin(), steps.end()},
+                     .part_ends = {ends.begin(), ends.end()},
+                     .first_part = whole.first_part});
+  }
+  call.write.should_give_up = batch.write.should_give_up;
+  return call;
 }
 
 Result BatchResults::next(const Call& call) {

@@ -30,6 +30,12 @@ class BatchBuilder {
   absl::flat_hash_set<std::string_view> written_;
 };
 
+// The part, counted from zero, that has the step with this index.
+size_t part_of_step(const Operation& batch, size_t index);
+// A batch of only so many of its parts. If they are fewer than two, it is the first part's own
+// call.
+Call first_parts(const Call& batch, size_t parts);
+
 // Cuts the result of a batch into those that its parts would have had by themselves.
 class BatchResults {
  public:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "gateway/batch.h"
 #include "walk/steps.h"
 
 namespace roamtree::gateway {
@@ -10,10 +11,6 @@ namespace {
 // A batch of reads can fail where its first would not. It gets only one part in this many of the
 // time.
 constexpr int kSharesOfTimeForReads = 4;
-
-size_t part_of_step(const Operation& batch, size_t index) {
-  return std::ranges::upper_bound(batch.part_ends, index) - batch.part_ends.begin();
-}
 
 bool has_only_lookups(const Operation& batch) {
   return batch.steps.size() == batch.part_ends.size() &&
@@ -60,18 +57,9 @@ void BatchRunner::count_users(const Operation& attempt, int change) {
 }
 
 void BatchRunner::attempt(const std::shared_ptr<Run>& run, size_t parts) {
-  const Operation& batch = *run->batch.operation;
-  if (parts < 2) {
-    Call first = *batch.first_part;
-    first.write.should_give_up = run->batch.write.should_give_up;
-    return make_(std::move(first), time_left(*run), run->done);
-  }
-  Call call{.kind = Call::Kind::kAtomic, .operation = run->batch.operation};
-  if (parts < batch.part_ends.size()) {
-    const auto steps = std::span(batch.steps).first(batch.part_ends[parts - 1]);
-    call = Call::atomic({steps.begin(), steps.end()});
-  }
-  call.write.should_give_up = run->batch.write.should_give_up;
+  Call call = first_parts(run->batch, parts);
+  if (parts < 2) return make_(std::move(call), time_left(*run), run->done);
+  call.kind = Call::Kind::kAtomic;
   const bool writes = call.is_write();
   const Duration timeout = time_left(*run) / (writes ? 1 : kSharesOfTimeForReads);
   count_users(*call.operation, 1);

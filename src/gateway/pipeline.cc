@@ -42,6 +42,11 @@ std::string reply_to(const Job& job, std::span<const Result> results) {
   return reply::error((job.is_own ? "ERR " : "UNSUPPORTED ") + bad->message);
 }
 
+bool may_fail(const AtomicStep& step) {
+  using enum AtomicStep::Kind;
+  return step.kind != kPut && step.kind != kErase && step.kind != kGet;
+}
+
 // They overlap only where they are equal.
 void append_ranges(const Call& call, std::vector<KeyRange>& ranges) {
   const std::optional<KeyRange> range = call.range();
@@ -160,7 +165,9 @@ bool Pipeline::complete_batch(uint64_t job, Result result) {
     most_parts_ = std::clamp(2 * covered, most_parts_, kMaxSteps);
   } else {
     most_parts_ = 2 * covered;
-    jobs_before_next_batch_ = covered < kJobsAfterFailedBatch ? kJobsAfterFailedBatch : 0;
+    if (covered < kJobsAfterFailedBatch && std::ranges::any_of(batch->steps, may_fail)) {
+      jobs_before_next_batch_ = kJobsAfterFailedBatch;
+    }
   }
   const auto parts = entries_ | std::views::drop(job - first_job_) | std::views::take(covered);
   for (const Entry& joined : parts | std::views::drop(1)) {

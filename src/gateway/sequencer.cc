@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <iterator>
 
+#include "gateway/batch.h"
+#include "walk/steps.h"
+
 namespace roamtree::gateway {
 namespace {
 
@@ -151,7 +154,7 @@ void Sequencer::start_added() {
     }
     if (!has_its_place(waiting)) {
       waiting.origin.number = ++last_number_;
-      unbatch_if_crowded(waiting);
+      stop_short_of_crowds(waiting.call);
     }
     waiting.held_since = std::min(waiting.held_since, now);
     waiting.since = now;
@@ -175,13 +178,13 @@ void Sequencer::place_old_writes(Instant now) {
   for (auto& [due, waiting] : held_) place_if_old(waiting);
 }
 
-void Sequencer::unbatch_if_crowded(Waiting& waiting) const {
-  Call& call = waiting.call;
-  const auto is_crowded = [this](const std::string& key) { return queues_.is_crowded(key); };
-  if (call.kind != Call::Kind::kBatch || std::ranges::none_of(call.written_keys(), is_crowded)) {
-    return;
-  }
-  call = Call(*call.operation->first_part);
+void Sequencer::stop_short_of_crowds(Call& call) const {
+  if (call.kind != Call::Kind::kBatch) return;
+  const Operation& batch = *call.operation;
+  const auto crowded = std::ranges::find_if(batch.steps, [this](const AtomicStep& step) {
+    return walk::StepView{.kind = step.kind}.writes() && queues_.is_crowded(step.key);
+  });
+  call = first_parts(call, part_of_step(batch, crowded - batch.steps.begin()));
 }
 
 void Sequencer::judge(Waiting waiting) {

@@ -16,8 +16,8 @@
 //     the order in which they came.
 //  6. A scan may have all its rows before it reaches such a write. So it first runs *shortened*, up
 //     to that key, and waits only if that gives too few.
-//  7. A batch (batch.h) can neither be covered nor join a run. So if one of the keys that it writes
-//     is crowded, only its first part runs.
+//  7. A batch (batch.h) can neither be covered nor join a run. And batches that waited for waiting
+//     ones would run in single file. So it stops short of the first crowded key that it writes.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -144,7 +144,7 @@ class Sequencer {
 
   // It precedes every judgement, so no call that came a tenth of a second later has gone first.
   void place_old_writes(Instant now);
-  void unbatch_if_crowded(Waiting& waiting) const;
+  void stop_short_of_crowds(Call& call) const;
   void judge(Waiting waiting);
   // A write uses its key as soon as it has its place, since those that follow will run after it.
   void note_use(Instant now, const Waiting& waiting);

@@ -232,6 +232,19 @@ TEST_F(SequencerTest, OfABatchThatWritesACrowdedKeyOnlyTheFirstPartRuns) {
   EXPECT_THAT(names(), ElementsAre("first", "last"));
 }
 
+TEST_F(SequencerTest, ABatchWaitsForARunningWriteButStopsShortOfOneThatWaits) {
+  send(1, {kPut, "aisle", "running"});
+  send(2, {kPut, "seat", "also running"});
+  send(3, {kPut, "seat", "waiting"});
+  const std::vector<Call> parts = {{kPut, "box"}, {kPut, "aisle"}, {kPut, "seat"}, {kPut, "stall"}};
+  BatchBuilder builder;
+  for (const Call& part : parts) ASSERT_TRUE(builder.add(part));
+  send(4, std::move(builder).build());
+  EXPECT_THAT(names(), ElementsAre("also running", "running"));
+  end("running");
+  EXPECT_THAT(running.at("").call.operation->written_keys, ElementsAre("box", "aisle"));
+}
+
 TEST_F(SequencerTest, OtherOldWritesKeepTheirOrder) {
   queue_four({.kind = kPut, .key = "seat", .write = {.return_previous = true}});
   end("last");

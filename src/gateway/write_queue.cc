@@ -32,7 +32,9 @@ void WriteQueue::erase(const Member& write) {
   unstarted_peers_.erase(write.number);
 }
 
-bool WriteQueue::is_crowded() const { return std::ssize(runs_) >= kFewWrites; }
+bool WriteQueue::is_crowded() const {
+  return runs_.size() > blocking_.size() || std::ssize(runs_) >= kFewWrites;
+}
 
 void WriteQueue::note_answer(Instant started_at, Instant now) {
   if (started_at < last_round_ended_at_) return;

@@ -63,7 +63,7 @@ class WriteQueue {
   bool add(const Member& write, Run run);
   void erase(const Member& write);
   bool is_empty() const { return runs_.empty(); }
-  // Whether one more write would make too many to run in turn.
+  // Whether one more write would wait behind one that waits, or make too many to run in turn.
   bool is_crowded() const;
   // It runs, or its client may have left.
   void note_blocking(uint64_t number) { blocking_.insert(number); }
