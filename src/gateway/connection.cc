@@ -114,6 +114,11 @@ size_t Connection::read(std::span<char> buffer) {
 }
 
 void Connection::write(Instant now) {
+  // A stream that has taken only a part of its bytes must not be offered fewer.
+  if (const std::string_view first = conversation_.first_packet();
+      !first.empty() && !waiting_since_) {
+    conversation_.consume_output(stream_->write(first));
+  }
   const size_t written = stream_->write(conversation_.output());
   conversation_.consume_output(written);
   if (conversation_.is_over()) {

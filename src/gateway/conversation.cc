@@ -60,6 +60,11 @@ void Conversation::refuse_all_that_wait() {
   pipeline_.refuse_waiting("it waited behind a command that was refused");
 }
 
+std::string_view Conversation::first_packet() const {
+  if (!pipeline_.runs_a_job_alone() || output().size() <= pipeline_.last_reply_bytes()) return {};
+  return output().substr(0, output().size() - pipeline_.last_reply_bytes());
+}
+
 void Conversation::consume_output(size_t bytes) {
   consumed_ += bytes;
   // Only when half is gone, so that a slow reader does not have the rest copied again and again.

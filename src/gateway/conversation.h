@@ -57,6 +57,10 @@ class Conversation {
 
   bool wants_input() const { return is_reading() && starved_ && !input_ended_ && !is_backed_up(); }
   std::string_view output() const { return std::string_view(output_).substr(consumed_); }
+  // The part of that to send in a packet of its own, which may be empty. A write that has just
+  // started may wait until these replies are acknowledged (presence.h). Linux puts that off for
+  // 40 ms after one short packet, but not after two.
+  std::string_view first_packet() const;
   // Whether so much output is waiting that `advance` does nothing.
   bool is_backed_up() const;
   // Whether every command that has arrived has been answered.

@@ -220,6 +220,16 @@ TEST_F(ConversationTest, ABatchGivesEachOfItsPartsItsOwnReply) {
   EXPECT_EQ(shared_state.rows.used, 0);
 }
 
+TEST_F(ConversationTest, RepliesThatAWriteFollowsLeaveInTwoPacketsOfWholeReplies) {
+  send("SET a 1\nGET b\nSET c 1\nSET d 1\n");
+  answer("a", {.count = 2});
+  EXPECT_EQ(conversation.first_packet(), "+OK\r\n");
+  EXPECT_EQ(replies(), "+OK\r\n$-1\r\n");
+  answer("c", {.count = 2});
+  EXPECT_EQ(conversation.first_packet(), "");
+  EXPECT_EQ(replies(), "+OK\r\n+OK\r\n");
+}
+
 TEST_F(ConversationTest, OfABatchInDoubtOnlyTheWritesThatWereTriedAreUnknown) {
   send("GET a\nSET b 1\nSET c 1\n");
   answer("a", {.outcome = Outcome::kUnknown, .message = "Who knows.", .count = 2});

@@ -299,6 +299,7 @@ bool Pipeline::take_replies(std::string& output) {
       discard_replies();
     }
     output += entry.job.reply;
+    last_reply_bytes_ = entry.job.reply.size();
     bytes_ -= entry.bytes;
     rows_ -= entry.rows;
     may_close_ -= entry.job.fails_by_closing;

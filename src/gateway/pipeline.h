@@ -76,6 +76,8 @@ class Pipeline {
   // Whether a job has failed by closing. Add no job after that either.
   bool is_broken_off() const { return broken_off_; }
   bool has_calls_in_flight() const { return running_ > 0; }
+  bool runs_a_job_alone() const { return running_ > 0 && one_runs_alone_; }
+  size_t last_reply_bytes() const { return last_reply_bytes_; }
   bool waits_for_budget() const { return started_ < entries_.size() && budget_.is_spent(); }
   // The size of the commands held, and of the replies that wait for their turn.
   size_t bytes() const { return bytes_; }
@@ -122,6 +124,7 @@ class Pipeline {
   // The jobs from this one on have not had to wait for a reply.
   uint64_t first_fresh_job_ = 0;
   bool has_just_replied_ = false;
+  size_t last_reply_bytes_ = 0;
   size_t bytes_ = 0;
   // The rows that the started entries hold, or may come to.
   size_t rows_ = 0;

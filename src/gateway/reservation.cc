@@ -23,9 +23,11 @@ void Reservation::begin(Instant now, uint64_t connection, std::vector<std::strin
   ends_at_ = now + kLongest;
 }
 
-// The first is the write that was held, whose key is not among them.
-void Reservation::note_write(Instant now, uint64_t connection) {
-  if (!keys_.empty() && connection == connection_ && ++writes_ > keys_.size()) ends_at_ = now;
+// The first key is that of the command which was held, and is not among them.
+void Reservation::note_write(Instant now, uint64_t connection, const Call& write) {
+  if (keys_.empty() || connection != connection_) return;
+  writes_ += std::max<size_t>(write.written_keys().size(), 1);
+  if (writes_ > keys_.size()) ends_at_ = now;
 }
 
 bool Reservation::defers(uint64_t connection, const Call& call) const {

@@ -22,7 +22,7 @@ class Reservation {
   // Does nothing if the keys are few.
   void begin(Instant now, uint64_t connection, std::vector<std::string> keys);
   // A write has begun, or has been refused.
-  void note_write(Instant now, uint64_t connection);
+  void note_write(Instant now, uint64_t connection, const Call& write);
   bool defers(uint64_t connection, const Call& call) const;
   // Call `end` then. It is kNever if nothing is reserved.
   Instant ends_at() const { return ends_at_; }

@@ -215,7 +215,7 @@ bool Sequencer::admit_write(Waiting& waiting) {
   const Presence::Verdict verdict =
       is_too_late ? kRefuse : presence.judge_write(now, held_for, safe_from, is_used_since);
   if (verdict == kBegin || verdict == kRefuse)
-    reservation_.note_write(now, waiting.origin.connection);
+    reservation_.note_write(now, waiting.origin.connection, waiting.call);
   if (verdict == kRefuse || (verdict != kBegin && held_for >= timeout_)) {
     refuse_(waiting.origin,
             refusal(presence.has_departed()
@@ -238,7 +238,9 @@ bool Sequencer::admit_write(Waiting& waiting) {
   }
   if (verdict == kBegin) return true;
   if (verdict == kHoldAndReadAhead) waiting.caller->wake();
-  if (verdict == kAwaitAcknowledgement && held_for == 0ms && reservation_.may_begin(now)) {
+  // One acknowledgement serves a whole batch, so that needs no reservation.
+  if (verdict == kAwaitAcknowledgement && held_for == 0ms &&
+      waiting.call.kind != Call::Kind::kBatch && reservation_.may_begin(now)) {
     reservation_.begin(now, waiting.origin.connection, waiting.caller->keys_to_write());
   }
   if (!has_its_place(waiting))
