@@ -176,6 +176,22 @@ TEST_F(Contention, ARefusalNamesTheKeyAndStatusBlamesNoServer) {
   EXPECT_EQ(get("m"), "2");
 }
 
+// The callers' next attempts need no fetch, and leave their first ones parked. Each joint attempt
+// then takes no time, and can decide nobody.
+TEST_F(Contention, AHomeDoesNotSpinOnParkedMembersWhoseKeyHasComeToIt) {
+  Trap& fetches = cluster.intercept(is_fetch);
+  const auto calls = begin_all(20, [](int number) { return sale(3 * number + 1); });
+  ASSERT_TRUE(cluster.wait_for(fetches));
+  ASSERT_EQ(cluster.move({"m", "n"}, cluster.owner_of("t")), "");
+  EXPECT_EQ(sums_of(calls), one_to(20));
+  fetches.release();
+  // A home that spins has a turn every ten microseconds.
+  int events = 0;
+  cluster.world().scheduler.run_until([&] { return ++events == 10'000; }, 200ms);
+  EXPECT_LT(events, 10'000);
+  EXPECT_EQ(get("m"), "20");
+}
+
 // The parameter is the moment of the fault, so that it meets each step of some joint attempt.
 class ContentionUnderFaults : public Contention, public testing::WithParamInterface<int> {
  protected:
