@@ -1,6 +1,6 @@
 # D25: a given-up write that was already running overtook later commands
 
-**Status: fixed, but for writes of one batch.** A command at a gateway waits for every earlier write to its keys that is running, whatever is known of that write's client. [Rounds on a hot key](../rounds-on-a-hot-key.md) has since changed which writes make a batch.
+**Status: fixed, but where four or more writes wait for one key.** A command at a gateway waits for every earlier write to its keys that is running, whatever is known of that write's client. [Rounds on a hot key](../rounds-on-a-hot-key.md) has since changed which writes make a batch.
 
 ## How it showed
 
@@ -27,6 +27,21 @@ Two writes that come within 100 ms have no order unless the first has begun. For
 For a write in a pipeline, the 100 ms count from the reply before it. A tester of clients showed that with a `DEL` that waited for the budget of rows, and erased a sale that came 0.6 s after it, in 10 of 10 rounds. The places of such a `DEL`, and of a long one, now count from when its pipeline began (`AReplyDoesNotMakeAWriteThatTakesItsPlaceLookNew`, which fails without that). Other writes still count from the reply, or a hot key's pipelines would run in single file.
 
 At first that date also counted between two such `DEL`s, so each looked older than the next, and they did run in single file. A tester of the gateway had 150 clients pipeline them while the budget was spent: a `GET` of the key took 7.8 s, and a third were refused. Between two of them the reply counts again, since either order leaves the key erased, and any other call still waits for both. If nobody sets the key, that `GET` now takes 0.35 s, and none is refused. `ButPipelinedDelsThatTakeTheirPlacesTogetherRunTogether` fails without that. With `SET`s among the `DEL`s the queue is back, which is open as [D40](D40-sets-between-waiting-dels.md).
+
+## Reads, and an attempt at the rest
+
+A read did not wait for a young write that was itself waiting, even if the key had only one. Now any call waits for all of a key's writes if they are three or fewer (`AReadWaitsForSuchAWriteToo`).
+
+The same was then built for any number: every earlier write counted as old, and covers, runs and peers applied at once. These are commands a second on one key from 50 connections, in two runs on a busy machine.
+
+| | Kept | Every write in order |
+|---|---|---|
+| `SET` | 4,700 to 5,500 | 3,500 to 3,800 |
+| `INCR` | 4,200 to 4,500 | 4,100 to 4,800 |
+| `GETSET`, which stands for any write with no cover, run or peers | 4,700 to 5,000 | 350 to 400 |
+
+It also failed `HotKeyTest.ItCatchesUpAfterADelay`. So it makes plain use of a hot key 13 times slower, to protect a sale on a key that three other clients are overwriting at that moment. It was not kept.
+What would end it cheaply is an `atomic` that shows a watch each of several writes to one key, as [overlapping pipelines](../pipelines-as-batches.md#what-stands-in-the-way) also need.
 
 ## Test
 

@@ -12,6 +12,11 @@
 
 **A wrong guess:** that Linux would put the acknowledgement off for 40 ms. After a silence of 0.3 s it came within half a millisecond, 40 times of 40 on loopback. So the cost is one round trip.
 
-Without TLS the first byte depends on the result. An urgent byte would draw a reset too, but some firewalls clear that flag, and the byte would then corrupt the reply. That was not built.
+Without TLS the first byte depends on the result.
+
+**An urgent byte was tried,** sent with `MSG_OOB` where TLS sends its byte ahead. A client's kernel keeps it out of the stream, and a closed socket resets. The script then lost no sale of 120, where it lost 10 without.
+But with a firewall rule that clears the urgent flag, a `SET` was answered with that byte before its `+OK`. Behind such a firewall, that would happen with no fault, to most writes of a pooled client on a shared key. So it was not kept.
+
+Sending the `+` of a plain `SET` ahead was only reasoned about. A refusal would then have to close the connection, and leave half a reply, which node-redis 4 carries over to its next one. It would not help a script or a `SET XX`.
 
 **Tests.** `test_nor_over_tls_does_a_write_whose_close_never_comes`. `tests/open_bugs/D36` has no TLS, and is expected to fail.
