@@ -26,6 +26,10 @@ One line in `Presence::judge_write` refused a write if its connection had been b
 
 So it fails plain use that 0.7.0 allows, for every user, and still misses a client whose timeout is under half a second. It was not kept.
 
+## Batches
+
+With [batches](../pipelines-as-batches.md), the script's 30,000 `SET`s no longer undid a sale, since they no longer outlast the client's timeout. That is no fix: with an `INCR` of one counter behind each, the pipeline is as slow as before, and the script now sends that.
+
 ## What helps
 
 Conditional writes, or a load balancer that forwards packets and does not end the connection itself.

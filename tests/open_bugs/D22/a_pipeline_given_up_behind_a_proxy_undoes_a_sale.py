@@ -28,7 +28,8 @@ def undone_sales(event):
     client = redis.Redis(port=PORT, socket_timeout=1)
     pipeline = client.pipeline(transaction=False)
     for seat in seats:
-        pipeline.set(seat, "free")
+        # The counter keeps the batches small, or the pipeline would end within the cut.
+        pipeline.set(seat, "free").incr(f"seats of {event}")
 
     def cut():
         rig.wait_for(lambda: redis.Redis().get(seats[5]), 30, "the first writes")
