@@ -30,4 +30,4 @@ Each was read by somebody who did not write it.
 | The gateway's tests that `MULTI`, `MSET` and `INCR` are refused | They use a command that is still lacking, and the others must now work | Accepted |
 | `test_a_stop_tells_each_command_whether_it_ran` | Its keys come in pairs, so that a pipeline is many batches | Accepted. A unit test has a stop within a batch |
 | `SequencerTest.CallsWaitForARunningWrite…` | Reads also wait for a write that waits | Stricter |
-| W4 in the outside check: every write behind an `UNKNOWN` is refused | An unbroken run of writes may share the same `UNKNOWN`, by default only. The changelog names that break. Another connection still checks that none takes effect without those before it | Changed by the second reader, and read by the gateway's author |
+| W4 in the outside check: every write behind an `UNKNOWN` is refused | An unbroken run of writes may share the same `UNKNOWN`, unless all commands overlap. The changelog names that break. Another connection still checks that none takes effect without those before it | Changed by the second reader, and read by the gateway's author |
