@@ -3,8 +3,13 @@
 // A *relay* is a server that gathers its clients' operations into one packet for each home. A
 // client sends everything through its *first* relay, and keeps a *second* in reserve, in another
 // zone if there is one. It draws both at random, and keeps them for as long as they are listed.
-// A relay that is slow, or has too many clients, may tell one to take another. The client's calls
-// follow once the link to that one is open.
+// A relay that is slow, or has too many clients, may tell one to take another. Whenever the first
+// changes, the client's calls follow only once the new one has answered, since it may be dead.
+//
+// The planner needs a second or more for that, and longer after a loss. So a client whose relay is
+// *full* waits a random moment, asks another how busy it is, and moves if that one has room. The
+// other is its second, or any relay if the first is gone. Clients leave one by one until the relay
+// has caught up, and none moves while all are full.
 //
 // A relay that is silent for much longer than usual, while it owes answers, has *stalled*. The
 // client then uses the second until the first is heard again, and sends the calls that were out
@@ -16,7 +21,7 @@
 // A client that would fill a packet to every home in each gap gains nothing by a relay, and would
 // only saturate it. So it goes straight to the homes, for as long as it is that busy.
 //
-// See journal/topology.md and journal/busy-clients-go-direct.md.
+// See journal/topology.md, journal/full-relays.md and journal/busy-clients-go-direct.md.
 #pragma once
 
 #include <vector>
@@ -39,7 +44,7 @@ Way way_after(int timeouts, int refusals, bool is_overloaded);
 
 class Relays {
  public:
-  Relays(Random& random, const Directory& directory, const net::Transport& transport)
+  Relays(Random& random, const Directory& directory, net::Transport& transport)
       : random_(random), directory_(directory), transport_(transport) {}
 
   // Call this whenever the directory may have changed.
@@ -77,20 +82,26 @@ class Relays {
   void take_first(PeerId relay);
   PeerId draw_second();
   void leave_former_when_ready(Instant now);
+  Instant end_of_handover() const;
+  void leave_if_full(Instant now);
+  void move_to(PeerId relay);
   void judge_own_packets(Instant now);
   void choose_ways();
   Duration patience() const;
 
   Random& random_;
   const Directory& directory_;
-  const net::Transport& transport_;
+  net::Transport& transport_;
 
   std::vector<PeerId> listed_;
   PeerId first_ = kNobody;
   PeerId second_ = kNobody;
-  // The relay that the client is leaving, and when it will have left at the latest.
+  // The relay that the client is leaving.
   PeerId former_ = kNobody;
-  Instant leaves_former_at_ = kNever;
+  // While the usual relay is full: when another is next asked, and which was last asked when.
+  Instant next_look_at_ = kNever;
+  PeerId asked_ = kNobody;
+  Instant asked_at_{};
   // Those of the two that can be used now, the better one first.
   PeerId usual_ = kNobody;
   PeerId other_ = kNobody;

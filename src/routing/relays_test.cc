@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
 #include <set>
 
 #include "base/serialize.h"
@@ -38,6 +39,30 @@ class RelaysTest : public ::testing::Test {
     packet.set_sender(raw(relays.first()));
     ASSERT_NE(transport.open(transport.connect(relays.first()), serialize(packet)), nullptr);
     relays.review(clock.now());
+  }
+
+  void hear(PeerId relay, float busy) {
+    pb::Packet packet;
+    packet.set_sender(raw(relay));
+    flow::Signal{.busy = busy}.state(*packet.mutable_signal());
+    ASSERT_NE(transport.open(transport.connect(relay), serialize(packet)), nullptr);
+  }
+
+  // For a second, the usual relay and whichever is asked say how busy they are. Returns how many
+  // questions there were.
+  int run_with(const std::map<std::string, float>& busy) {
+    int questions = 0;
+    for (int turn = 0; turn < 100; turn++) {
+      clock.elapsed += 10ms;
+      for (const auto& [address, share] : busy) {
+        const bool is_asked = transport.has_packet_for(server_id(address));
+        questions += is_asked ? 1 : 0;
+        if (is_asked || server_id(address) == relays.usual()) hear(server_id(address), share);
+      }
+      transport.flush();
+      relays.review(clock.now());
+    }
+    return questions;
   }
 
   bool stalls_after(Duration silence) {
@@ -103,6 +128,51 @@ TEST_F(RelaysTest, OnlyItsOwnRelayCanSendItOnAndOnlyToAListedOne) {
   hear_first();
   EXPECT_EQ(relays.relay_for(Way::kUsualRelay), server_id("b:1"));
   EXPECT_EQ(relays.relay_for(Way::kOtherRelay), server_id("a:1"));
+}
+
+TEST_F(RelaysTest, ItStaysWithAWorkingRelayIfItIsSentToADeadOne) {
+  list({"a:1"});
+  list({"a:1", "b:1"});
+  relays.transfer(server_id("a:1"), server_id("b:1"));
+  run_with({{"a:1", 0.5F}});
+  EXPECT_EQ(relays.usual(), server_id("a:1"));
+  send();
+  stalls_after(100ms);
+  EXPECT_EQ(relays.usual(), server_id("b:1")) << "the former one has stalled";
+}
+
+TEST_F(RelaysTest, ItKeepsToItsSecondUntilTheReplacementOfItsFirstHasAnswered) {
+  list({"a:1"});
+  list({"a:1", "b:1"});
+  directory.suspect(server_id("a:1"));
+  run_with({{"b:1", 0.5F}});
+  list({"c:1", "b:1"});
+  run_with({{"b:1", 0.5F}});
+  EXPECT_EQ(relays.usual(), server_id("b:1"));
+  hear_first();
+  EXPECT_EQ(relays.usual(), server_id("c:1"));
+}
+
+TEST_F(RelaysTest, ItLeavesAFullRelayOnlyForOneThatHasRoom) {
+  list({"a:1"});
+  list({"a:1", "b:1"});
+  EXPECT_EQ(run_with({{"a:1", 0.9F}, {"b:1", 0.1F}}), 0);
+  EXPECT_GT(run_with({{"a:1", 1}, {"b:1", 0.9F}}), 0);
+  EXPECT_EQ(relays.usual(), server_id("a:1"));
+  run_with({{"a:1", 1}, {"b:1", 0.5F}});
+  EXPECT_EQ(relays.first(), server_id("b:1"));
+  EXPECT_EQ(relays.second(), server_id("a:1"));
+  EXPECT_EQ(relays.usual(), server_id("b:1"));
+}
+
+TEST_F(RelaysTest, WithItsFirstGoneItLeavesAFullSecondForAThird) {
+  list({"a:1"});
+  list({"a:1", "b:1"});
+  list({"a:1", "b:1", "c:1"});
+  directory.suspect(server_id("a:1"));
+  for (int second = 0; second < 10; second++) run_with({{"b:1", 1}, {"c:1", 0.5F}});
+  EXPECT_EQ(relays.usual(), server_id("c:1"));
+  EXPECT_EQ(relays.first(), server_id("a:1")) << "whose replacement it will take";
 }
 
 TEST_F(RelaysTest, ItUsesTheSecondDuringAStallAndThenReturns) {
