@@ -57,6 +57,7 @@ pb::Packet* PacketOpener::open(LinkId from, std::string_view bytes, Instant now)
   traffic_.packets_received++;
   traffic_.bytes_received += bytes.size();
   LinkState& state = links_[from];
+  state.heard_at = now;
   if (!foreign && is_misdirected(state, now)) {
     reject(from, "a packet by way of another server's address");
     return nullptr;

@@ -8,6 +8,11 @@ namespace {
 
 // Short against an election, so that a server is found soon after it returns.
 constexpr Duration kRedialPause = 50ms;
+// With more servers, a link to each would take much of the usual limit of 1,024 descriptors.
+constexpr size_t kMostServersWithLastingLinks = 200;
+// A link is closed once it has been idle for this long. The other end allows for half as long.
+constexpr Duration kIdleServerLinkLife = 60s;
+constexpr Duration kLinkSweepInterval = 10s;
 
 }  // namespace
 
@@ -48,6 +53,33 @@ void Peers::hang_up_if_idle(PeerId server, Duration length) {
   peer.redial_at = {};
 }
 
+void Peers::set_cluster_size(size_t servers) {
+  closes_idle_links_ = !address_.empty() && servers > kMostServersWithLastingLinks;
+}
+
+void Peers::close_idle_links(Instant now) {
+  if (!closes_idle_links_ || now < next_sweep_at_) return;
+  next_sweep_at_ = now + kLinkSweepInterval;
+  std::vector<std::pair<LinkId, PeerId>> idle;
+  for (const auto& [link, state] : links_) {
+    if (state.dialled == kNobody) continue;
+    const Peer& peer = peer_for(state.dialled);
+    const Instant used_at = std::max({state.heard_at, state.sent_at, peer.dialled_at});
+    const bool is_wanted = peer.due_at != kNever && open_link_to(peer) == link;
+    if (now - used_at >= kIdleServerLinkLife && !is_wanted &&
+        network_.time_since_transfer(link) >= kIdleServerLinkLife) {
+      idle.emplace_back(link, peer.id);
+    }
+  }
+  // In an order that the simulator can repeat.
+  std::ranges::sort(idle);
+  for (const auto& [link, server] : idle) {
+    network_.close(link);
+    link_closed(link);
+    peer_for(server).redial_at = {};
+  }
+}
+
 PeerId Peers::link_closed(LinkId link) {
   const auto entry = links_.extract(link);
   if (entry.empty()) return kNobody;
@@ -55,6 +87,9 @@ PeerId Peers::link_closed(LinkId link) {
   const PeerId heard = entry.mapped().heard;
   detach(dialled, link);
   detach(heard, link);
+  const bool was_idle = closes_idle_links_ && dialled == kNobody &&
+                        clock_.now() - entry.mapped().heard_at >= kIdleServerLinkLife / 2;
+  if (was_idle) return kNobody;
   const PeerId peer = heard != kNobody ? heard : dialled;
   return address_of(peer).empty() || has_link(peer) ? kNobody : peer;
 }

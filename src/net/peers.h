@@ -3,6 +3,10 @@
 //
 // A server is dialled when there is first something for it; a client can be reached only over a
 // link that it opened.
+//
+// In time each server has a reason to dial most others. It keeps those links, so that a surge waits
+// for no handshakes, unless the cluster is *large*. Then it closes the ones that have fallen idle,
+// and the end of a link that had long been silent is not taken for the loss of a server.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -44,9 +48,10 @@ class Peers {
   void hang_up(PeerId server);
   // The same if the link has carried nothing for so long. The server can be dialled again at once.
   void hang_up_if_idle(PeerId server, Duration length);
+  void set_cluster_size(size_t servers);
 
-  // Messages that were waiting for this link are lost with it. Returns the server that this leaves
-  // with no link, or kNobody.
+  // Messages that were waiting for this link are lost with it. Returns the server that seems to be
+  // lost, since this leaves it with no link; or kNobody.
   PeerId link_closed(LinkId link);
 
   bool has_link(PeerId peer) const;
@@ -122,6 +127,9 @@ class Peers {
   struct LinkState {
     PeerId dialled = kNobody;
     PeerId heard = kNobody;
+    // Of the last packet each way.
+    Instant heard_at{};
+    Instant sent_at{};
     // When the wrong server first answered.
     Instant misdirected_since = kNever;
     // Who is at the other end, if it has a certificate that is not a server's.
@@ -134,6 +142,7 @@ class Peers {
 
   // Called when the link that a peer's messages were waiting for has closed.
   virtual void drop_messages(Peer& peer) = 0;
+  void close_idle_links(Instant now);
   void detach(PeerId id, LinkId link);
   Peer& peer_for(PeerId id);
   const Peer* find(PeerId id) const;
@@ -151,6 +160,9 @@ class Peers {
 
  private:
   std::optional<int64_t> groups_offset_ms_;
+  // Set only in a server of a large cluster.
+  bool closes_idle_links_ = false;
+  Instant next_sweep_at_{};
   // The peer that was looked up last, or null. One operation asks about the same one many times.
   mutable Peer* recent_peer_ = nullptr;
 };

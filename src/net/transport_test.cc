@@ -98,6 +98,33 @@ TEST_F(TransportTest, ManyCallsAreDividedAmongSectionsThatArriveOnlyOnce) {
   EXPECT_THAT(demands, ElementsAre(7, 0));
 }
 
+TEST_F(TransportTest, OnlyALargeClusterClosesIdleLinksBetweenServers) {
+  const PeerId busy = transport.introduce("c:1");
+  send_to(server);
+  const auto run_for_minutes = [&] {
+    for (int step = 0; step < 20; step++, clock.elapsed += 10s) send_to(busy);
+  };
+  transport.set_cluster_size(120);
+  run_for_minutes();
+  EXPECT_TRUE(network.closed.empty());
+  transport.set_cluster_size(1000);
+  run_for_minutes();
+  EXPECT_THAT(network.closed, ElementsAre(kDialled));
+  send_to(server);
+  EXPECT_THAT(network.dialled, ElementsAre("b:1", "c:1", "b:1"));
+}
+
+TEST_F(TransportTest, AServerThatClosesAnIdleLinkIsNotTakenForLost) {
+  transport.set_cluster_size(1000);
+  ASSERT_NE(transport.open(kAccepted, packet_from(server)), nullptr);
+  clock.elapsed += 60s;
+  EXPECT_EQ(transport.link_closed(kAccepted), kNobody);
+  EXPECT_FALSE(transport.is_down(server));
+  ASSERT_NE(transport.open(LinkId{101}, packet_from(server)), nullptr);
+  clock.elapsed += 1s;
+  EXPECT_EQ(transport.link_closed(LinkId{101}), server);
+}
+
 TEST_F(TransportTest, OnlyAModestCallerMayAddToAQueueBetweenServers) {
   pb::Continuation greedy;
   greedy.set_priority(0);

@@ -24,6 +24,7 @@ bool Directory::update(pb::Directory directory) {
   if (directory.version() <= directory_.version()) return false;
   directory_ = std::move(directory);
   transport_.set_cluster_gap(gap());
+  transport_.set_cluster_size(directory_.servers_size());
 
   servers_.clear();
   for (const pb::Directory::Server& server : directory_.servers()) {
