@@ -97,6 +97,13 @@ inline constexpr FeatureLevel kExactRestoreBars{8};
 // A write may have several steps, and leave intents in other groups (home/atomic/coordinator.h).
 inline constexpr FeatureLevel kAtomicWrites{4};
 
+// Such writes wait for keys in order, and share those that are contended
+// (home/atomic/joint_attempts.h).
+inline constexpr FeatureLevel kJointAttempts{10};
+
+// The step insert-any, a claim of keys apart, and a forecast for keys that do not exist yet.
+inline constexpr FeatureLevel kAbsentKeys{10};
+
 // Such a write changes several rows in place (group/row_edits.h).
 inline constexpr FeatureLevel kStepsInPlace{5};
 
@@ -152,6 +159,9 @@ inline constexpr FeatureLevel kArrivalsInStreams{7};
 
 // A caller may have a range spread before its traffic comes (home/move/preparer.h).
 inline constexpr FeatureLevel kForecasts{6};
+
+// A server sends on flat calls that were meant for another (home/forwarder.h).
+inline constexpr FeatureLevel kForwardedSections{10};
 
 // A large store keeps its nodes' fingerprints on disk (store/fingerprint_table.h).
 inline constexpr FeatureLevel kSavedFingerprints{6};
