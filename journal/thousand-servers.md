@@ -80,3 +80,11 @@ By reasoning, not measured.
 ## Commits
 
 The experiment is 9b5bf6b, and the cure for the root 4f89890. The figures were recorded in 25a77af.
+
+## Idle links
+
+One load took 300 servers from 88 descriptors each to 370, and they stayed. In a cluster of over 200 servers, a server now closes the links that it has dialled once they have been idle for a minute.
+Smaller clusters keep theirs, since a surge deals ranges to dozens of servers at once, and would wait for their handshakes.
+
+A closed link is otherwise a sign that a server has died, which brings suspicion and takeovers. So the other end ignores the end of a link that had been silent for half a minute.
+A farewell message would be more exact, but earlier releases would not know it. This has unit tests, and was not measured on 300 servers again.
