@@ -3,6 +3,8 @@
 //
 // - Jobs start in order, and replies leave in order.
 // - Two running jobs never touch the same key, and no job overlaps one that runs alone.
+// - Such jobs may be *joined* to the one before them, in a batch (batch.h). They count as started
+//   only once its result has covered them.
 // - No job starts after a write has ended in "unknown", since that write might yet come after it.
 // - A job that fails by closing gets no reply, nor does any behind it. So no write starts behind it
 //   until its reply has left, or a client that sends unanswered commands again would write twice.
@@ -20,6 +22,8 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -35,7 +39,7 @@ using StartCall = std::function<void(Ticket, Call)>;
 // Keeps other connections' calls behind the writes of a job that takes several waves, or waits for
 // the budget of rows.
 struct Places {
-  std::function<void(Ticket, const std::string& key)> take = [](Ticket, const std::string&) {};
+  std::function<void(Ticket, const Call&)> take = [](Ticket, const Call&) {};
   // For a call that will not be made after all.
   std::function<void(Ticket)> give_up = [](Ticket) {};
 };
@@ -72,6 +76,8 @@ class Pipeline {
   // Whether a job has failed by closing. Add no job after that either.
   bool is_broken_off() const { return broken_off_; }
   bool has_calls_in_flight() const { return running_ > 0; }
+  bool runs_a_job_alone() const { return running_ > 0 && one_runs_alone_; }
+  size_t last_reply_bytes() const { return last_reply_bytes_; }
   bool waits_for_budget() const { return started_ < entries_.size() && budget_.is_spent(); }
   // The size of the commands held, and of the replies that wait for their turn.
   size_t bytes() const { return bytes_; }
@@ -100,6 +106,10 @@ class Pipeline {
   void take_places(uint64_t job);
   // Those of the calls that have not been made.
   void give_up_places(uint64_t job);
+  // Returns false if no job can be joined to this one.
+  bool start_batch(uint64_t job, const StartCall& start);
+  // As `complete`.
+  bool complete_batch(uint64_t job, Result result);
   void start_wave(uint64_t job, const StartCall& start);
   // Returns whether the job may go on.
   bool end_wave(Entry& entry);
@@ -114,9 +124,17 @@ class Pipeline {
   // The jobs from this one on have not had to wait for a reply.
   uint64_t first_fresh_job_ = 0;
   bool has_just_replied_ = false;
+  size_t last_reply_bytes_ = 0;
   size_t bytes_ = 0;
   // The rows that the started entries hold, or may come to.
   size_t rows_ = 0;
+
+  // The batch that is running, if any, and the reason to refuse the parts that it does not cover.
+  std::shared_ptr<const Operation> batch_;
+  std::optional<std::string> refusal_behind_batch_;
+  // A batch that is cut short has wasted work. So the next is smaller, and comes after some jobs.
+  size_t most_parts_ = kMaxSteps;
+  size_t jobs_before_next_batch_ = 0;
 
   size_t running_ = 0;
   bool one_runs_alone_ = false;
