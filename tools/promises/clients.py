@@ -215,7 +215,9 @@ def pipeline():
                 if outcome_of(wrote) != UNKNOWN:
                     unknown.remove(value_of(id))
                 # The writes of one batch are in doubt together, and `observe` checks their order.
-                shares_doubt = overlap == "none" and outcome_of(wrote) == UNKNOWN and wrote == before
+                shares_doubt = (
+                    overlap == "none" and outcome_of(wrote) == UNKNOWN and wrote == before
+                )
                 if failure and overlap != "all" and not shares_doubt:
                     check("W4", outcome_of(wrote) == REFUSED, f"{id} got {wrote} behind {failure}")
                 before = wrote
