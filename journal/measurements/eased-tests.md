@@ -25,9 +25,11 @@ Each was read by somebody who did not write it.
 | The shim's bad page | It also fails a longer read that reaches it | Stricter |
 | `ClaimStory.WaitsForAnIntentOnItsRunWhichThenAborts` | Another key comes first | Accepted. A write that fails in its deciding group no longer makes the intent that the story needs |
 | `test_prepare_says_if_there_is_nothing_to_spread` | It expects exit code 1 | Accepted. The changelog names that |
-| The new story of a semaphore | A tenth of its first rate, with longer holds, after it fell behind | **Not accepted alone.** The first numbers must stay beside it |
+| The new story of a semaphore | A tenth of its first rate, with longer holds, after it fell behind | **Not accepted alone.** The first numbers are back beside it, and showed a fault, which is fixed within one group. Across a cut, that all calls are answered is an expected failure |
 | The tests of the sending thread and the spinner | Deleted with their code | Accepted |
 | The gateway's tests that `MULTI`, `MSET` and `INCR` are refused | They use a command that is still lacking, and the others must now work | Accepted |
 | `test_a_stop_tells_each_command_whether_it_ran` | Its keys come in pairs, so that a pipeline is many batches | Accepted. A unit test has a stop within a batch |
 | `SequencerTest.CallsWaitForARunningWrite…` | Reads also wait for a write that waits | Stricter |
 | W4 in the outside check: every write behind an `UNKNOWN` is refused | An unbroken run of writes may share the same `UNKNOWN`, by default only. The changelog names that break. Another connection still checks that none takes effect without those before it | Changed by the second reader, and read by the gateway's author |
+| Three widths in `WindowsTest` | They follow from a narrowing of 0.8, and are still exact | Accepted |
+| The script of D22 | Its pipeline has an `INCR` behind each `SET` | Accepted. Batches had made it too quick to show the open bug |
