@@ -20,6 +20,7 @@
 namespace roamtree::walk {
 
 using StepKind = AtomicStep::Kind;
+inline constexpr StepKind kLastStepKind = StepKind::kInsertAny;
 
 // The most steps that a claim adds to its caller's and to its inserts.
 inline constexpr uint32_t kStepsBesideRun = 5;
@@ -51,13 +52,20 @@ struct StepView {
   bool ends_series = false;
 
   bool is_candidate() const { return kind == StepKind::kInsertAny; }
-  FeatureLevel level() const { return is_candidate() ? kAbsentKeys : kFirstFeatureLevel; }
-  bool puts() const { return kind <= StepKind::kPut || is_candidate(); }
+  FeatureLevel level() const {
+    if (is_candidate()) return kAbsentKeys;
+    return kind > StepKind::kGet ? kExpirySteps : kFirstFeatureLevel;
+  }
+  bool puts() const {
+    return kind <= StepKind::kPut || kind == StepKind::kPutKeepingTtl || is_candidate();
+  }
   bool writes() const { return kind <= StepKind::kTouch || puts(); }
   // Whether it does and answers the same, whatever its key holds.
   bool is_blind() const { return kind == StepKind::kPut || kind == StepKind::kErase; }
   bool has_value() const { return puts() || kind == StepKind::kExpect; }
-  bool has_ttl() const { return writes() && kind != StepKind::kErase; }
+  bool has_ttl() const {
+    return writes() && kind != StepKind::kErase && kind != StepKind::kPutKeepingTtl;
+  }
   bool operator==(const StepView&) const = default;
 };
 
