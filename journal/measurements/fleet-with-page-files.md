@@ -29,3 +29,7 @@ Each row is one run with new clients, in this order. No answer was wrong. Pairs 
 - **Half of the servers are nearly idle at saturation.** At 9M the 40 leaders and 20 relays were 83% busy, and the 60 followers 26%.
 - **The tail of `append` is one full home,** which moved every second. It took up to 350,000 writes a second, and its commits 55 to 230 ms.
 - The client machines that failed calls in warm-ups at 6M and below were losing about 2.5 of their 4 cores to their hosts.
+
+## The second fleet
+
+The questions: do flat moves, wider deals, fair windows and quicker takeovers end those failures? Do relays bear 7.5M and 9M without the sending thread? Should leaders be spread when they are full?
