@@ -56,7 +56,7 @@ class MirrorReader {
 
  private:
   Choice choose_at(Policy policy, Position at, GroupId group, Range* range, Needs& needs,
-                   const tree::Node*& leaf);
+                   const tree::Node*& leaf, uint32_t weight = 1);
   Choice plan_scan(Policy policy, Sweep scan, size_t sent_bytes, const tree::Node* leaf,
                    Needs& needs);
   const tree::Node* confirmed_leaf(const Checks::Read& read, Position at);

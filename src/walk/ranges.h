@@ -7,6 +7,9 @@
 //
 // The ranges are disjoint. Together they keep to a bound on memory, and one that is no longer read
 // is forgotten.
+//
+// While no mirror is held and none promises to pay, finding each read's range would be a fifth of
+// a holder's work. So flat reads are then looked at only in a sample of the turns.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -39,7 +42,7 @@ struct RangeSettings {
 // One range's recent reads, checks and changes.
 class History {
  public:
-  void note_read(uint64_t turn);
+  void note_read(uint64_t turn, uint32_t weight);
   // Counts the changes since the last offer, and the reads since then.
   void note_offer(const pb::Offer& offer, float reads_remembered);
 
@@ -117,7 +120,9 @@ class Ranges {
   // held.
   Access describe(const Range& range, const Mirror::Leaf* leaf) const;
   // Counts a read that begins in the range, wherever it is answered.
-  void note_read(Range& range, Mirror::Leaf* leaf);
+  void note_read(Range& range, Mirror::Leaf* leaf, uint32_t weight = 1);
+  // For how many turns this one's flat reads stand. If for none, they may be shipped unseen.
+  uint32_t weight_of_turn() const { return weight_of_turn_; }
 
   // Each returns the range, or null if the message names no keys.
   Range* take_offer(const pb::Offer& offer);
@@ -150,6 +155,9 @@ class Ranges {
   routing::IntervalIndex<decltype(ranges_)> index_;
   size_t bytes_ = 0;
   uint64_t turn_ = 1;
+  uint32_t weight_of_turn_ = 1;
+  // Whether some range has leaves or savings, or has gained by a read since the last sweep.
+  bool is_any_promising_ = false;
   Instant next_sweep_{};
   // Among the ranges that held leaves at the last sweep.
   float least_heat_ = 0;
