@@ -264,6 +264,15 @@ TEST_F(WindowsTest, AnOverloadThatPausesGetsNoSecondSurgeButALaterOneDoes) {
   EXPECT_EQ(refused, 0);
 }
 
+TEST_F(WindowsTest, AnOverloadIsOverAfterALongSleep) {
+  offer(20, 5s);
+  offer(0, 250ms);
+  now += 1min;
+  refused = 0;
+  offer(20, 1s);
+  EXPECT_EQ(refused, 0);
+}
+
 TEST_F(WindowsTest, ABurstIsServedHoweverLongItTakesEvenJustAfterAnOverload) {
   offer(20, 5s);
   offer(0, 300ms);

@@ -8,8 +8,8 @@
 // The ranges are disjoint. Together they keep to a bound on memory, and one that is no longer read
 // is forgotten.
 //
-// While no mirror is held and none promises to pay, finding each read's range would be a fifth of
-// a holder's work. So flat reads are then looked at only in a sample of the turns.
+// While no mirror is held and none promises to pay, finding each read's range is wasted work.
+// So flat reads are then looked at only in a sample of the turns.
 #pragma once
 
 #include <absl/container/btree_map.h>
