@@ -76,26 +76,47 @@ class RouteIndex {
     }
   }
 
-  // Makes `value` hold from `low` up to `high`. Returns false, with nothing changed, if the index
-  // cannot have those boundaries. None is ever taken out, so `size` only grows.
-  bool assign(std::string_view low, std::string_view high, Value value) {
-    if (high.empty() || !low.starts_with(prefix_) || !high.starts_with(prefix_)) return false;
-    const auto first = add_boundary(head_of(low));
-    add_boundary(head_of(high));
-    const auto last = std::ranges::lower_bound(heads_, head_of(high)) - heads_.begin();
-    for (auto at = first; at <= last; at++) values_[at] = value;
+  // Makes `first` hold from `low`, and then `boundaries` up to `high`. Returns false, with nothing
+  // changed, if one of those keys lacks the shared prefix. A boundary stays at either end, so
+  // `size` may grow though the routes do not.
+  bool replace(std::string_view low, std::string_view high, std::optional<Value> first,
+               const Boundaries& boundaries) {
+    const auto fits = [&](std::string_view key) { return key.empty() || key.starts_with(prefix_); };
+    if (!fits(low) || !fits(high) ||
+        !std::ranges::all_of(boundaries, fits, &Boundaries::value_type::first)) {
+      return false;
+    }
+    std::vector<absl::uint128> heads;
+    std::vector<std::optional<Value>> values;
+    const auto add = [&](std::string_view key, const std::optional<Value>& value) {
+      heads.push_back(head_of(key));
+      values.push_back(value);
+    };
+    if (!low.empty()) add(low, first);
+    for (const auto& [key, value] : boundaries) add(key, value);
+    const ptrdiff_t begin =
+        low.empty() ? 0 : std::ranges::lower_bound(heads_, head_of(low)) - heads_.begin();
+    ptrdiff_t end = std::ssize(heads_);
+    if (!high.empty()) {
+      end = std::ranges::upper_bound(heads_, head_of(high)) - heads_.begin();
+      add(high, values_[end]);
+    }
+    if (low.empty()) values_.front() = first;
+    splice(heads_, begin, end, heads);
+    splice(values_, begin + 1, end + 1, values);
     return true;
   }
   size_t size() const { return heads_.size(); }
 
  private:
-  // Returns the place of the value that holds after the keys with this head.
-  ptrdiff_t add_boundary(absl::uint128 head) {
-    const ptrdiff_t after = std::ranges::upper_bound(heads_, head) - heads_.begin();
-    if (after > 0 && heads_[after - 1] == head) return after;
-    heads_.insert(heads_.begin() + after, head);
-    values_.insert(values_.begin() + after, values_[after]);
-    return after + 1;
+  // What follows is moved at most once.
+  template <typename Item>
+  static void splice(std::vector<Item>& items, ptrdiff_t begin, ptrdiff_t end,
+                     const std::vector<Item>& others) {
+    const ptrdiff_t shared = std::min(end - begin, std::ssize(others));
+    std::copy_n(others.begin(), shared, items.begin() + begin);
+    items.erase(items.begin() + begin + shared, items.begin() + end);
+    items.insert(items.begin() + begin + shared, others.begin() + shared, others.end());
   }
 
   absl::uint128 head_of(std::string_view key) const {

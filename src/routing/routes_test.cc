@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <set>
 
 #include "base/random.h"
 
@@ -36,6 +37,13 @@ std::string draw_awkward_key(Random& random, const std::string& prefix) {
   return key;
 }
 
+std::optional<Owner> find_slowly(const Routes& routes, Position at) {
+  for (const auto& [low, stretch] : routes.all()) {
+    if (at.within(low, stretch.high)) return stretch.owner;
+  }
+  return std::nullopt;
+}
+
 TEST(Routes, TheIndexAgreesWithTheRoutesAsTheyChange) {
   Random random(1);
   for (const std::string prefix : {"", "a long prefix that all share/"}) {
@@ -47,11 +55,7 @@ TEST(Routes, TheIndexAgreesWithTheRoutesAsTheyChange) {
       for (int lookup = 0; lookup < 100; lookup++) {
         const std::string key = draw_awkward_key(random, random.chance(0.9) ? prefix : "");
         const Position at{key, random.chance(0.5)};
-        std::optional<Owner> expected;
-        for (const auto& [low, stretch] : routes.all()) {
-          if (at.within(low, stretch.high)) expected = stretch.owner;
-        }
-        ASSERT_EQ(routes.find(at), expected);
+        ASSERT_EQ(routes.find(at), find_slowly(routes, at));
       }
     }
   }
@@ -82,6 +86,30 @@ TEST(Routes, ALeafTeachesJustWhatItsRoutesWouldOneByOne) {
     ASSERT_EQ(by_leaf.all().size(), by_route.all().size());
     for (uint64_t cell = 0; cell < 140; cell++) {
       ASSERT_EQ(by_leaf.find({key(cell) + "."}), by_route.find({key(cell) + "."}));
+    }
+  }
+}
+
+TEST(Routes, TheIndexAgreesWithTheRoutesAsLeavesAreLearnt) {
+  Random random(2);
+  for (const std::string prefix : {"", "a long prefix that all share/"}) {
+    Routes routes;
+    for (int step = 0; step < 300; step++) {
+      std::set<std::string> keys;
+      while (keys.size() < 12) keys.insert(draw_awkward_key(random, prefix));
+      const KeyRange range{*keys.begin(), random.chance(0.2) ? "" : *keys.rbegin()};
+      keys.erase(range.high.empty() ? *keys.rbegin() : range.high);
+      const std::array values = {Owner{kFirstGroup, 1 + random.below(step + 1)}.encode(),
+                                 Owner{kSecondGroup, 1 + random.below(step + 1)}.encode()};
+      std::vector<tree::Row> rows;
+      for (const std::string& key : keys) rows.push_back({key, values[random.below(2)]});
+      routes.learn(*tree::Node::lone_leaf(range, rows, NodeId{1}, 1));
+      if (random.chance(0.3)) routes.trim(routes.all().size() * 3 / 4);
+      for (int lookup = 0; lookup < 200; lookup++) {
+        const std::string key = draw_awkward_key(random, prefix);
+        const Position at{key, random.chance(0.5)};
+        ASSERT_EQ(routes.find(at), find_slowly(routes, at));
+      }
     }
   }
 }
