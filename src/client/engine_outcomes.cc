@@ -31,12 +31,21 @@ void Engine::give_up_unwanted(bool is_launching) {
   }
   if (!is_launching) return;
   std::vector<uint64_t> unwanted;
-  std::erase_if(polled_, [&](uint64_t serial) {
+  // Each question may start calls, which adds to the list.
+  for (size_t index = 0, count = polled_.size(); index < count; index++) {
+    const uint64_t serial = polled_[index];
     const PendingCall* pending = pending_calls_.find(serial);
-    if (pending != nullptr && pending->call->should_give_up()) unwanted.push_back(serial);
-    return pending == nullptr;
+    if (pending != nullptr ? pending->call->should_give_up() : flat_calls_.should_give_up(serial)) {
+      unwanted.push_back(serial);
+    }
+  }
+  for (const uint64_t serial : unwanted) {
+    FlatSlot* slot = pending_calls_.find_open(serial);
+    stop_waiting(slot != nullptr ? flat_calls_.inflate(*slot) : *pending_calls_.find(serial));
+  }
+  std::erase_if(polled_, [&](uint64_t serial) {
+    return pending_calls_.find(serial) == nullptr && pending_calls_.find_open(serial) == nullptr;
   });
-  for (const uint64_t serial : unwanted) stop_waiting(*pending_calls_.find(serial));
 }
 
 // However soon its callers give up, the client must come to learn of a bad server or route.

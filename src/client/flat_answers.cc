@@ -19,7 +19,7 @@ RequestId request_id_of(const net::FlatCall& write) {
   return id;
 }
 
-std::unique_ptr<Call> object_of(const net::FlatCall& call, FlatSlot& slot) {
+std::unique_ptr<Call> object_of(const net::FlatCall& call, FlatSlot& slot, FlatNote& note) {
   std::string key(call.key);
   std::string value(call.value);
   if (call.is_scan()) {
@@ -31,7 +31,8 @@ std::unique_ptr<Call> object_of(const net::FlatCall& call, FlatSlot& slot) {
   WriteOptions options{.if_value = std::optional<std::string>(call.if_value),
                        .make_request_id = slot.makes_request_id,
                        .if_present = call.if_present,
-                       .return_previous = call.return_previous};
+                       .return_previous = call.return_previous,
+                       .should_give_up = std::move(note.should_give_up)};
   if (call.ttl_ms != 0) options.ttl = std::chrono::milliseconds(call.ttl_ms);
   if (!call.caller_id.empty() && !slot.makes_request_id) options.request_id = request_id_of(call);
   std::unique_ptr<Call> write = write_call(call.write_kind(), std::move(key), std::move(value),
@@ -57,7 +58,11 @@ PendingCall& FlatCalls::inflate(FlatSlot& slot) {
   const walk::Heading heading = slot.heading;
   FlatNote note{.started_at = section != nullptr ? section->to.at : engine_.clock_.now()};
   if (slot.has_waited) note = engine_.pending_calls_.note_of(slot);
-  PendingCall& pending = engine_.pending_calls_.inflate(slot, object_of(call, slot));
+  if (slot.is_polled) {
+    note.should_give_up =
+        std::exchange(engine_.pending_calls_.note_of(slot).should_give_up, nullptr);
+  }
+  PendingCall& pending = engine_.pending_calls_.inflate(slot, object_of(call, slot, note));
   pending.started_at = note.started_at;
   pending.deadline = pending.started_at + pending.timeout;
   if (section == nullptr) {

@@ -84,9 +84,8 @@ bool FlatCalls::start_scan(const ScanOptions& options, Client::Callback& done) {
 }
 
 bool FlatCalls::start_write(pb::Write::Kind kind, std::string_view key, std::string_view value,
-                            const WriteOptions& options, Client::Callback& done) {
-  if (!engine_.settings_.may_write || options.should_give_up ||
-      value.size() >= routing::kTooLargeToRelay ||
+                            WriteOptions& options, Client::Callback& done) {
+  if (!engine_.settings_.may_write || value.size() >= routing::kTooLargeToRelay ||
       !write_error(kind, key, value, options).empty()) {
     return false;
   }
@@ -102,8 +101,14 @@ bool FlatCalls::start_write(pb::Write::Kind kind, std::string_view key, std::str
   if (makes_id) call.caller_id = bytes_of(kYetToBeMade);
   if (options.request_id) call.caller_id = bytes_of(*options.request_id);
   FlatSlot* slot = start(call, options.timeout, done);
-  if (slot != nullptr) slot->makes_request_id = makes_id;
-  return slot != nullptr;
+  if (slot == nullptr) return false;
+  slot->makes_request_id = makes_id;
+  if (options.should_give_up) {
+    slot->is_polled = true;
+    engine_.pending_calls_.note_of(*slot).should_give_up = std::move(options.should_give_up);
+    engine_.polled_.push_back(engine_.pending_calls_.serial_of(slot->on_wire));
+  }
+  return true;
 }
 
 FlatSlot* FlatCalls::start(FlatCall call, Timeout timeout, Client::Callback& done) {

@@ -44,11 +44,11 @@ class FlatCalls {
  public:
   FlatCalls(Engine& engine, Sessions& sessions) : engine_(engine), sections_(sessions) {}
 
-  // Each takes `done` and returns true, unless the call must be an object from the start.
+  // Each takes its functions and returns true, unless the call must be an object from the start.
   bool start_lookup(std::string_view key, Timeout timeout, Client::Callback& done);
   bool start_scan(const ScanOptions& options, Client::Callback& done);
   bool start_write(pb::Write::Kind kind, std::string_view key, std::string_view value,
-                   const WriteOptions& options, Client::Callback& done);
+                   WriteOptions& options, Client::Callback& done);
 
   size_t unlaunched_bytes() const { return unlaunched_.size(); }
   // Launches the calls that had started when that was `bytes`. Names must have been drawn since.
@@ -71,6 +71,9 @@ class FlatCalls {
 
   // Takes a refusal for overload that came as an ordinary reply, unless it must inflate the call.
   bool take_refusal(FlatSlot& slot);
+
+  // Asks a write's `should_give_up`. If the answer is yes, it stays so when the write is inflated.
+  bool should_give_up(uint64_t serial);
 
   // Runs the reads of a section whose checks have ended.
   void read_mirrors(walk::CheckedRead& checked);

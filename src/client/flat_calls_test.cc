@@ -303,6 +303,39 @@ TEST_F(FullWindow, ACallThatWaitsAndIsGivenUpNeverLeaves) {
   EXPECT_THAT(sent_within(5ms), IsEmpty());
 }
 
+TEST_F(FullWindow, AWriteWhoseCallerMayGiveUpStaysFlatAndLetsGoOfItsFunction) {
+  const auto has_left = std::make_shared<bool>(false);
+  engine.put("b", "v", {.should_give_up = [has_left] { return *has_left; }}, keep());
+  answer(sent_within(5ms).at(0), {});
+  EXPECT_TRUE(results.at(0).ok());
+  EXPECT_EQ(objects_made(), objects_before);
+  EXPECT_EQ(has_left.use_count(), 1);
+}
+
+TEST_F(FullWindow, AWriteIsNotRepeatedOnceItsCallerHasSaidToGiveUp) {
+  bool has_left = false;
+  engine.put("b", "v", {.should_give_up = [&] { return std::exchange(has_left, false); }}, keep());
+  const Sent refused = sent_within(5ms).at(0);
+  has_left = true;
+  answer(refused, {.status = pb::Reply::OVERLOADED});
+  EXPECT_THAT(sent_within(5ms), IsEmpty());
+  EXPECT_EQ(results.at(0).outcome, Outcome::kRefused);
+}
+
+TEST_F(Flat, AWriteWhoseCallerGivesUpEndsBeforeALaterCallLeaves) {
+  bool has_left = false;
+  engine.put("a", "v", {.should_give_up = [&] { return has_left; }}, keep());
+  engine.put("b", "v", {.should_give_up = [] { return true; }}, keep());
+  EXPECT_THAT(sent(), SizeIs(1));
+  EXPECT_EQ(results.at(0).outcome, Outcome::kRefused);
+  has_left = true;
+  engine.get("a", {}, keep());
+  const std::vector<Sent> later = sent_within(2ms);
+  EXPECT_EQ(results.at(1).outcome, Outcome::kUnknown);
+  ASSERT_THAT(later, SizeIs(1));
+  EXPECT_EQ(later[0].continuation.write().kind(), pb::Write::CANCEL);
+}
+
 TEST_F(FullWindow, AWriteThatIsRefusedForOverloadIsRepeatedFlatUnderANewName) {
   engine.put("b", "v", {.if_value = "old"}, keep());
   const Sent refused = sent_within(5ms).at(0);

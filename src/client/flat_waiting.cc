@@ -58,7 +58,20 @@ void FlatCalls::repeat(FlatSlot& slot) {
   queue(slot, *section.window_of(call.is_write()), /*is_new=*/false, engine_.heard_at_);
 }
 
+bool FlatCalls::should_give_up(uint64_t serial) {
+  PendingCalls& pending_calls = engine_.pending_calls_;
+  const FlatSlot* slot = pending_calls.find_open(serial);
+  if (slot == nullptr || !slot->is_polled) return false;
+  // It may start calls, which moves the slots and their notes.
+  std::function<bool()> ask = std::exchange(pending_calls.note_of(*slot).should_give_up, nullptr);
+  const bool gives_up = ask();
+  if (gives_up) ask = [] { return true; };
+  pending_calls.note_of(*pending_calls.find_open(serial)).should_give_up = std::move(ask);
+  return gives_up;
+}
+
 bool FlatCalls::take_turn(const Windows::Called& called, Instant now) {
+  const bool is_unwanted = should_give_up(called.ticket.serial);
   FlatSlot* slot = engine_.pending_calls_.find_held(called.ticket.serial);
   if (slot == nullptr) return false;
   if (called.is_refused) {
@@ -72,7 +85,9 @@ bool FlatCalls::take_turn(const Windows::Called& called, Instant now) {
   const std::optional<routing::Owner> owner = engine_.walker_.routes().find(call.position());
   walk::Range* range =
       may_fetch_ ? engine_.walker_.mirror_reader().ranges().find(call.position()) : nullptr;
-  if (owner && are_possible() && launch(*slot, call, bytes, {*owner, range}, now)) return true;
+  if (!is_unwanted && owner && are_possible() && launch(*slot, call, bytes, {*owner, range}, now)) {
+    return true;
+  }
   inflate(*slot);
   return false;
 }

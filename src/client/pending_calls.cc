@@ -83,9 +83,8 @@ FlatSlot& PendingCalls::add_flat(GivingUp::Label label) {
 }
 
 FlatSlot* PendingCalls::find_held(uint64_t serial) {
-  FlatSlot& slot = flat_slots_[serial & (slots_.size() - 1)];
-  const bool is_held = slot.section != nullptr && slot.section->is_holding;
-  return is_held && serial_of(slot.on_wire) == serial ? &slot : nullptr;
+  FlatSlot* slot = find_open(serial);
+  return slot != nullptr && slot->section != nullptr && slot->section->is_holding ? slot : nullptr;
 }
 
 PendingCall& PendingCalls::inflate(FlatSlot& slot, std::unique_ptr<Call> call) {
@@ -125,7 +124,7 @@ bool PendingCalls::can_halve() const {
 void PendingCalls::resize(size_t places) {
   auto objects = std::exchange(slots_, decltype(slots_)(places));
   auto flat_slots = std::exchange(flat_slots_, decltype(flat_slots_)(places));
-  const auto notes = std::exchange(flat_notes_, {});
+  auto notes = std::exchange(flat_notes_, {});
   is_taken_ = decltype(is_taken_)(places);
   for (size_t old = 0; old < objects.size(); old++) {
     FlatSlot& slot = flat_slots[old];
@@ -134,7 +133,9 @@ void PendingCalls::resize(size_t places) {
         (slot.is_open() ? serial_of(slot.on_wire) : objects[old]->serial) & (places - 1);
     is_taken_[at] = true;
     slots_[at] = std::move(objects[old]);
-    if (slot.has_label || slot.has_waited) note_of(flat_slots_[at]) = notes[old];
+    if (slot.has_label || slot.is_polled || slot.has_waited) {
+      note_of(flat_slots_[at]) = std::move(notes[old]);
+    }
     flat_slots_[at] = std::move(slot);
   }
 }
