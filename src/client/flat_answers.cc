@@ -287,6 +287,7 @@ void FlatCalls::settle(Run& run) {
     const bool is_marked = engine_.note_answer(to, to.at, status) || is_congested;
     for (const auto& [is_write, count] : {std::pair(false, reads), std::pair(true, writes)}) {
       if (count == 0) continue;
+      if (!are_refusals) section->window_of(is_write)->served_at = engine_.heard_at_;
       engine_.windows_.leave_answered(*section->window_of(is_write), to.at, is_marked,
                                       engine_.heard_at_, count);
     }

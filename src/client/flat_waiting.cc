@@ -10,7 +10,8 @@
 namespace roamtree::client {
 namespace {
 
-// A call that is refused once more backs off, and may try another way (routing::way_after).
+// A call that is refused once more backs off, and may try another way (routing::way_after), unless
+// other calls are being served by this way.
 constexpr uint8_t kMostFlatRefusals = 2;
 
 }  // namespace
@@ -41,8 +42,12 @@ void FlatCalls::queue(const FlatSlot& slot, Windows::Window& window, bool is_new
 }
 
 bool FlatCalls::may_repeat(const FlatSlot& slot) const {
-  return slot.section->is_shipped() &&
-         (!slot.has_waited || engine_.pending_calls_.note_of(slot).refusals < kMostFlatRefusals);
+  const Section& section = *slot.section;
+  if (!section.is_shipped()) return false;
+  const uint8_t refusals = slot.has_waited ? engine_.pending_calls_.note_of(slot).refusals : 0;
+  if (refusals < kMostFlatRefusals) return true;
+  const Windows::Window& window = *section.window_of(slot.heading == walk::Heading::kWrite);
+  return refusals < UINT8_MAX && engine_.heard_at_ - window.served_at < section.attempt_timeout;
 }
 
 // The refusal narrows the window, and that is all the backing off that the call does.

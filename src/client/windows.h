@@ -104,6 +104,10 @@ class Windows {
     // When its latest answer came, and when that attempt had left.
     Instant answered_at{};
     Instant asked_at{};
+    // When an attempt last brought a result.
+    Instant served_at{};
+    // Its own backlog has come near its calls' timeouts in the present overload.
+    bool is_overloaded = false;
     Key key;
 
     bool has_room() const { return static_cast<float>(out) < width; }
@@ -159,6 +163,11 @@ class Windows {
   size_t most_queued_ = 0;
   Duration surged_for_{};
   bool is_surging_ = false;
+  // Since the last review: the attempts, and the new calls that have met a backlog.
+  uint64_t attempts_ = 0;
+  uint64_t delayed_ = 0;
+  // Whether a backlog met many of the calls at some time in the present overload.
+  bool is_overload_broad_ = false;
   // The attempts and the refusals since the overload was last judged.
   uint64_t sent_ = 0;
   uint64_t refused_ = 0;
