@@ -100,7 +100,7 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [flat-client](flat-client.md) | A call is a slot at its client, and becomes an object in place |
 | [sampled-policy](sampled-policy.md) | Only a sample of reads is put to the policy while no mirror pays |
 | [flat-waiting](flat-waiting.md) | Calls wait flat, and an overload is judged by how long they have waited |
-| [sending-thread](sending-thread.md) | A second thread writes a busy server's packets |
+| [sending-thread](sending-thread.md) | A second thread wrote a busy server's packets, until flat calls made it needless |
 | [cost-of-a-turn](cost-of-a-turn.md) | The waits of a relayed call, links that take turns, and spinning |
 | [takeovers](takeovers.md) | Followers replace a silent leader within its lease |
 | [cold-clients](cold-clients.md) | Routes in linear time, which did not mend the cold start |
