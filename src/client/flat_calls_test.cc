@@ -86,6 +86,15 @@ class Flat : public ::testing::Test {
     return keys;
   }
 
+  static uint64_t objects_made() {
+    uint64_t count = 0;
+    for (const auto& [name, hits] : Probe::counts()) {
+      if (name.starts_with("client: a flat call became an object")) count += hits;
+    }
+    return count;
+  }
+
+  const uint64_t objects_before = objects_made();
   std::vector<Result> results;
   routing::ManualClock clock;
   Random random{1};
@@ -236,16 +245,7 @@ class FullWindow : public Flat {
     first = sent();
   }
 
-  static uint64_t objects_made() {
-    uint64_t count = 0;
-    for (const auto& [name, hits] : Probe::counts()) {
-      if (name.starts_with("client: a flat call became an object")) count += hits;
-    }
-    return count;
-  }
-
   std::vector<Sent> first;
-  const uint64_t objects_before = objects_made();
 };
 
 TEST_F(FullWindow, ACallWaitsFlatAndStatesItsAge) {
@@ -363,6 +363,36 @@ TEST_F(FullWindow, WritesAreNotRepeatedWhileTheirGroupAnswersLateAndInOrder) {
   EXPECT_THAT(sent_within(199ms), IsEmpty());
   EXPECT_EQ(objects_made(), objects_before);
   EXPECT_THAT(sent_within(1ms), SizeIs(1));
+}
+
+TEST_F(FullWindow, AClientsOwnStallNarrowsNothing) {
+  for (int call = 0; call < 100; call++) engine.get("b", {}, keep());
+  sent();
+  clock.elapsed += 400ms;
+  for (const Sent& attempt : first) answer(attempt, {});
+  EXPECT_THAT(sent(), SizeIs(2 * first.size()));
+}
+
+TEST_F(FullWindow, AnswersThatComeLateToAClientThatRunsDoNarrowIt) {
+  for (int call = 0; call < 100; call++) engine.get("b", {}, keep());
+  sent_within(180ms);
+  for (const Sent& attempt : first) answer(attempt, {});
+  EXPECT_LT(sent().size(), first.size());
+}
+
+TEST_F(Flat, ACallThatIsOftenRefusedStaysFlatWhileOthersAreServed) {
+  engine.get("a", {}, keep());
+  for (int refusal = 0; refusal < 10; refusal++) {
+    engine.get("b", {}, keep());
+    for (const Sent& attempt : sent_within(5ms)) {
+      const bool is_refused = attempt.continuation.key() == "a";
+      answer(attempt, {.status = is_refused ? pb::Reply::OVERLOADED : pb::Reply::DONE});
+    }
+  }
+  answer(sent_within(5ms).at(0), {});
+  EXPECT_THAT(results, SizeIs(11));
+  EXPECT_EQ(engine.counters().retries, 10);
+  EXPECT_EQ(objects_made(), objects_before);
 }
 
 TEST_F(Flat, AWriteThatALaterOneHasOvertakenIsRepeated) {

@@ -10,14 +10,16 @@
 //
 // What becomes of the calls that wait is judged for all windows together, since a busy cluster
 // keeps moving its ranges. It depends on the *backlog*: how much earlier the oldest call of a
-// congested window came than its newest. A burst has none, however long it takes to serve.
+// congested window came than its newest. A burst has none, however long it takes to serve. Backlogs
+// are *broad* if many of the client's calls meet one. If few do, a move can still cure them.
 //
-//  - While the backlog is brief, or the queues are no longer growing, the oldest call goes first.
+//  - While the backlog is brief, or narrow, or no longer growing, the oldest call goes first.
 //  - Otherwise there is a *surge*. The newest call goes first, since it can still be in time, until
 //    the oldest has used half of its timeout. None is refused.
 //  - Once the queues have grown so for longer than a surge lasts, there is an *overload*. The
-//    newest call goes first, and the rest are refused after a short wait, until few are. A backlog
-//    that is too long only for short timeouts is an overload only to calls with such timeouts.
+//    newest call goes first, and the rest are refused after a short wait, until few are.
+//  - A backlog that has come near its calls' timeouts is an overload too, but only to calls with
+//    such timeouts. Unless backlogs are broad, it is one only in its own window.
 #pragma once
 
 #include <absl/container/btree_map.h>

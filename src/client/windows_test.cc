@@ -236,6 +236,39 @@ TEST_F(WindowsTest, NoOverloadBeginsWhileTheOtherQueuesDrainFaster) {
   EXPECT_EQ(refused, 0);
 }
 
+// One call in seven is for a range whose home serves two thirds of them.
+class OneSlowRange : public WindowsTest {
+ protected:
+  void offer_beside_others(Duration time) {
+    for (const Instant end = now + time; now < end; answer(/*marked=*/true)) {
+      call(6);
+      windows.take_demand(windows.window_of({GroupId{3}}), 36);
+    }
+  }
+};
+
+TEST_F(OneSlowRange, IsServedInOrderAndRefusesNothingThatCanBeInTime) {
+  offer_beside_others(12s);
+  offer(0, 7s);
+  EXPECT_EQ(refused, 0);
+  EXPECT_EQ(queued(), 0);
+  EXPECT_LT(longest_wait, 6500ms);
+}
+
+TEST_F(OneSlowRange, GetsNoCallOfAnotherRangeRefused) {
+  timeout = 1s;
+  offer_beside_others(3s);
+  ASSERT_GT(refused, 0);
+  Windows::Window& other = windows.window_of({GroupId{2}});
+  windows.answered(other, now, /*marked=*/true, now);
+  other.out = 100;
+  for (uint64_t serial = 1'000'000; serial < 1'000'020; serial++) {
+    try_enter(other.key, {.serial = serial, .timeout = timeout}, /*is_new=*/true);
+    offer_beside_others(kRoundTrip);
+  }
+  EXPECT_EQ(other.queue.size(), 20);
+}
+
 TEST_F(WindowsTest, RefusesBeforeAShortTimeoutRunsOut) {
   timeout = 1s;
   offer(20, 1250ms);
