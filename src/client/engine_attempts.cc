@@ -308,14 +308,9 @@ routing::Way Engine::way_of(uint64_t call) {
   return routing::way_after(pending->timeouts, pending->refusals, pending->overloaded);
 }
 
-void Engine::learn(const pb::Route& route) {
-  const std::optional<routing::Owner> earlier = walker_.routes().find(Position{route.low()});
-  if (walker_.routes().learn(route) && earlier) shrunken_groups_.insert(earlier->group);
-}
-
 // A call whose keys have moved need not wait behind those that are still for their old group.
 void Engine::reroute_queued_calls() {
-  for (const GroupId group : std::exchange(shrunken_groups_, {})) {
+  for (const GroupId group : walker_.routes().take_shrunken_groups()) {
     const auto has_moved = [&](const Windows::Ticket& ticket) {
       if (const auto window = flat_calls_.window_for(ticket.serial)) return window->group != group;
       const PendingCall* pending = find_queued(ticket);

@@ -291,6 +291,19 @@ TEST_F(FullWindow, ACallThatWaitsFollowsItsKey) {
   EXPECT_EQ(objects_made(), objects_before);
 }
 
+TEST_F(FullWindow, ACallThatWaitsFollowsItsKeyWhenAReplyTellsOfTheMove) {
+  engine.get("b", {}, keep());
+  engine.get("c", {}, keep());
+  engine.get("x", {}, keep());
+  sent_within(5ms);
+  pb::Reply correction;
+  *correction.mutable_route() = routing::make_route({"m", ""}, {GroupId{2}, 7});
+  reply(first[0], correction);
+  EXPECT_EQ(std::ranges::count(sent_within(5ms), 2,
+                               [](const Sent& each) { return each.continuation.group(); }),
+            1);
+}
+
 TEST_F(FullWindow, ACallThatWaitsAndIsGivenUpNeverLeaves) {
   const GivingUp::Label label{this, 1};
   engine.label_next_call(label);

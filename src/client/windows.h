@@ -1,10 +1,11 @@
 // Congestion windows: how many attempts a client may have out at each group, and the calls that
-// wait their turn. See journal/window.md and journal/flat-waiting.md.
+// wait their turn. See journal/window.md, journal/flat-waiting.md and journal/fair-windows.md.
 //
 // An overworked server that took all it was sent would answer later than its callers wait, and
 // their retries would keep it so. Instead it marks its replies while it has a standing queue
-// (flow/signal.h). A window narrows once in each round trip that brings a mark, and doubles in one
-// that does not. So the queue forms here, where it costs nothing and can follow a range that moves.
+// (flow/signal.h). A window narrows once in each round trip that brings a mark. Just after that it
+// grows with its queue, which shares a home fairly, and otherwise it doubles in each round trip. So
+// the queue forms here, where it costs nothing and can follow a range that moves.
 // Latency alone narrows nothing, but a queue on the link counts as a mark (transit.h). Reads and
 // writes have separate windows, so that neither waits behind the other.
 //

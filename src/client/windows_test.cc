@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
 #include <utility>
 
 namespace roamtree::client {
@@ -114,8 +115,8 @@ TEST_F(WindowsTest, MakesRoomForABurstBeforeItComes) {
 
 TEST_F(WindowsTest, NarrowsOnceInEachRoundTripAndNeverCloses) {
   call(1000);
-  EXPECT_EQ(answer(true), 12);
-  EXPECT_EQ(answer(true), 8);
+  EXPECT_EQ(answer(true), 13);
+  EXPECT_EQ(answer(true), 11);
   offer(0, 500ms);
   EXPECT_EQ(out, 4);
 }
@@ -127,7 +128,41 @@ TEST_F(WindowsTest, NarrowsOnceHoweverLongTheRoundTrip) {
     now += 50ms;
     windows.leave_answered(windows.window_of(kBusy), sent_at, true, now, 1);
   }
-  EXPECT_EQ(answer(false), 12);
+  EXPECT_EQ(answer(false), 13);
+}
+
+TEST_F(WindowsTest, GrowsWithItsQueueJustAfterAMarkAndDoublesLater) {
+  call(100);
+  EXPECT_EQ(answer(true), 13);
+  EXPECT_EQ(answer(false), 16);
+  call(400);
+  EXPECT_NEAR(answer(false), 25, 1);
+  call(100'000);
+  offer(0, 5 * kRoundTrip, /*marked=*/false);
+  const int before = out;
+  EXPECT_NEAR(answer(false), 2 * before, 1);
+}
+
+// Two clients share a home that marks its answers while more than 100 calls are out.
+TEST(SharedWindows, AClientThatHasFallenBehindCatchesUp) {
+  std::array clients = {Windows({.first_width = 100}), Windows({.first_width = 4})};
+  std::array<uint64_t, 2> serials{};
+  Instant now = Instant{} + 1h;
+  const auto out_of = [](Windows& client) { return client.window_of(kBusy).out; };
+  for (int round = 0; round < 60; round++) {
+    const bool marked = out_of(clients[0]) + out_of(clients[1]) > 100;
+    const Instant sent_at = std::exchange(now, now + kRoundTrip);
+    for (size_t each = 0; each < clients.size(); each++) {
+      Windows& client = clients[each];
+      Windows::Window& window = client.window_of(kBusy);
+      client.leave_answered(window, sent_at + 1ns, marked, now, window.out);
+      for (int call = 0; call < 55; call++) {
+        client.queue(window, {.serial = ++serials[each]}, /*is_new=*/true, now);
+      }
+      while (client.next(now)) Windows::enter(window, /*is_new=*/false);
+    }
+  }
+  EXPECT_LT(clients[1].window_of(kBusy).queue.size(), 2 * clients[0].window_of(kBusy).queue.size());
 }
 
 TEST_F(WindowsTest, WaitsOutASurgeButRefusesLastingOverload) {
