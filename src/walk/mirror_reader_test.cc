@@ -183,6 +183,23 @@ TEST_F(RelayTest, ItsClientsAreNotToldTheHomesPriceForReadsThatItWouldAnswer) {
   EXPECT_FALSE(std::exchange(network.replies, {}).at(0).has_offer());
 }
 
+TEST_F(RelayTest, ItOffersAMirrorAtItsOwnPriceForAReadAndTheHomesForALeaf) {
+  feed.prices.set_read(1e9);
+  feed.prices.set_leaf(1e8);
+  give_copy(leaf);
+  std::optional<pb::Prices> offered;
+  for (int round = 0; round < 1000 && !offered; round++) {
+    answer(check_for({lookup("d")}));
+    turn();
+    for (const pb::Reply& reply : std::exchange(network.replies, {})) {
+      if (reply.has_offer()) offered = reply.offer().prices();
+    }
+  }
+  ASSERT_TRUE(offered);
+  EXPECT_LT(offered->read(), 1e6);
+  EXPECT_EQ(offered->leaf(), 1e8);
+}
+
 TEST_F(RelayTest, UnderThePolicyRouteItOnlyForwards) {
   give_copy(leaf);
   pb::Continuation read = lookup("d");
