@@ -2,7 +2,7 @@
 
 **Decision.** A holder that has no mirror, and no range that gains by a read, looks at the flat reads of [one turn in eight](../src/walk/ranges.h), and counts each eight times.
 In the other turns a client ships its reads unseen, and a relay passes their sections on whole.
-The first read that shows a gain ends that, until a quarter of a second has passed with no gain, no savings and no leaf.
+The first read or offer that shows a gain ends that, until a quarter of a second has passed with no gain, no savings and no leaf.
 On `onsale`, where nothing is mirrored, `adaptive` had cost the servers 7% more than `route`, and now costs 4% more. **The difference is within the noise of those runs.**
 [The prices](../src/walk/prices.cc) are unchanged.
 
@@ -42,4 +42,4 @@ These are single runs from before this change, with six servers, 10M keys and 10
 | `hotkey`, 4,000 | Served 1,284 | Served 1,838. Calls failed under both |
 | `uniform`, 450 | Servers took 7.4 µs | 7.9 µs |
 
-No opening showed a gain from mirrors.
+[Openings](fair-windows.md#openings-on-one-machine) were measured later.
