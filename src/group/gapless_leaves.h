@@ -24,7 +24,9 @@ class GaplessLeaves {
   struct Finding {
     NodeId leaf = kNoNode;
     uint64_t checksum = 0;
-    // With the leaf's first key, these tell all the others.
+    // The leaf's first key, as one of a span. That tells what all the others should be.
+    std::string prefix;
+    uint64_t number = 0;
     uint32_t width = 0;
     bool big_endian = false;
     bool is_gapless = false;
