@@ -25,4 +25,4 @@ A claim said *sold out* for two tickets of standing room with 500 free, and `pre
 | | Samples | Chosen. A cut may fall inside a row, where claims are slower |
 
 A salvage cannot tell which keys an `insert-any` chose if one of them is lost, so it names them all as doubtful.
-`roamtree-check` does not know these operations yet. Stories and `tools/promises` judge them by their own books.
+`roamtree-check` knows claims apart. The simulator also sends those of one span as an `insert-any`, and has them judged as claims, which promise less. `tools/promises` judges both by its own books.

@@ -3,8 +3,8 @@
 **Decision.** A write across groups tries its far keys at once, as before, but a try never waits. A key that is busy is left to a *joint attempt*.
 That waits for it in the order of the keys, fetches it once for all the home's writes that want it, and decides them in one turn.
 Tried pins are out of that order, so a rival that waits for one can have it given up. Nobody times out to begin again.
-Two hot accounts went from 75 transfers a second to 60,000, and a claim with a counter from 184 to 17,000.
-**The aims of 50,000 with one counter, and of twice the plain payments, are not met.** [What stands in the way](#what-stands-in-the-way) is below.
+Two hot accounts went from 75 transfers a second to 55,000, and sales whose counter comes last from 500 to 18,000.
+**The aims of 50,000 with one counter, and of 100,000 plain payments borne and twice 0.8.0's, are not met.** [What stands in the way](#what-stands-in-the-way) is below.
 
 ## The problem
 
@@ -38,6 +38,24 @@ It does not have shared pins, claims, holds, marks or rescues, nor writes that w
 
 ## Measurements
 
+Twelve servers on 16 cores of a quiet machine, with real disks, no added delay and 2 million keys. The two builds took turns, three times, and had the same client.
+Each figure is what 3 s served (2 s for `buy`), with a timeout of 1 s (2 s), on one cluster and in this order. So each run follows an overload. No answer was wrong.
+
+| A second | 0.8.0 | Now |
+|---|---|---|
+| `checkout`, 900,000 offered | 274,000, 425,000, 363,000 | 284,000, 375,000, 337,000 |
+| `payments`, 100,000 offered | 82,000, 99,000, 92,000; 52,087, 2,736 and 26,587 failed | 96,000, 99,000, 98,000; 0, 8,123 and 12,729 failed; p50 42 to 55 ms |
+| `payments`, 200,000 offered | 73,000, 97,000, 102,000 | 114,000, 122,000, 125,000 |
+| `payments --counter`, 50,000 offered | 22,400, 30,200, 22,500 | 19,300, 22,400, 21,600 |
+| `payments --counter --counter-last`, 30,000 offered | 514, 486, 601 | 13,200, 21,900, 18,300 |
+| `buy --counter`, 1,000 buyers | 8,800, 9,500, 9,000 | 22,100, 22,100, 20,800 |
+| `buy --transfers`, 1,000 buyers | Calls fail | 54,600, 59,000, 46,300 |
+
+`checkout` is 7% lower by its median, and its runs differ by more than that. So its loss is neither shown nor ruled out, and the same goes for the counter that comes first.
+On a full machine, with six servers, 0.8.0 served 161,000, the commit before this work 158,000, and the first form of this work 164,000, in one run each.
+Their profiles differed in one place: the way from a write's arrival to its entry took 7.7% of the time, against 4.5 to 4.7%. That is the trial of a write's own steps, and the judging of its holds twice. [Later savings](shared-prepares.md) are elsewhere on that way.
+
+The rest is of the first form, before those savings.
 Six servers on a core each, with their data in memory, no added delay, 24 groups, and the clients on two more cores. Each figure is one run of 3 or 4 s, on a machine whose other cores were full. The books balanced in every run of `buy` that ended, and no answer was wrong.
 
 | A second | 0.8.0 | Now |
@@ -70,6 +88,9 @@ Twelve servers, which had to share the same six cores, and so say little about s
 | A joint attempt was as old as its oldest member | Homes with a backlog took turn after turn, each for a few members: 10,000 to 15,000 of 20,000 served | It is as old as itself: 20,400 |
 | The sweep asked about every tried pin after 50 to 100 ms | In a long queue that is a query for each payment, again and again. Its own gain was not measured | After 16 answers of "open" it leaves those pins for a second |
 | A write was taken to fail if the group's rows said so now | An earlier write in the log could make it pass, and it then lost a commit, and its hold | No guess is made about a key that is seen to be changing |
+| A joint attempt whose members were all parked, and whose key had come to its own group, ended and began again at once | 27,193 of them in 300 ms. Seed 1123 of that commit never ended, probably for this reason | The line rests for a millisecond, and a story counts the turns |
+| A part's time was taken to have been read when it was asked, though it had then waited in a queue | Every hold seemed to have ended, and the second run waited for it to do so. A semaphore with holds of 40 ms served 20 writes a second in the simulator | Such a part is asked again, which tells a fresh time: 40 a second |
+| A write with an `insert-any` began again before a second run, and ran its parts in turn | Six prepares for each write at that semaphore | It keeps its pins: four. Alone that gained no speed, because of the line above |
 | A part's new holds were reported as it had dated them | They begin with the decision, some milliseconds later | The decision restates them |
 
 A fetch may follow a resolution in the log without waiting for it, and neither waits for a batch. Those gains were not measured apart.
@@ -78,11 +99,12 @@ A fetch may follow a resolution in the log without waiting for it, and neither w
 
 - **A turn is two commits, and the members' own work.** It took 4 ms, and about 25 µs for each member, since the members are logged and applied while the key is pinned. So one key serves at most about 40,000 a second, and the wait soars well before that.
 - **The wait is half a round of all the groups that want the key.** That was 24 turns here, and would be 48 on twelve servers. Logging the queue in advance would spare each turn one commit.
-- **With the counter first, its home coordinates every write,** and that one server is full near 30,000.
-- **A plain payment's profile is flat.** Comparing and copying bytes, searching nodes, finding branches and reading steps each take 2 to 6%. Parts share entries and packets already, but each is still a request of its own, and bundling those is not built.
+- **With the counter first, its home coordinates every write,** and that one server is full at 20,000 to 30,000.
+- **A plain payment's profile is flat.** Comparing and copying bytes, searching nodes, finding branches and reading steps each take 2 to 6%. Applying the three writes on three replicas is two fifths of it. [Parts share a request](shared-prepares.md) only if one turn has several for one group, which is rare when the load is even.
+- **Shipping the decision to the hot key's home would end the rounds,** but the first key's group would have to keep the write, and its retry record, as an intent that moves, marks, cancellations and rescues know of. The library could do it alone for a write with no request ID, by putting the hot key first. That would only trade the second limit for the third.
 
 ## What it costs
 
-- A step that makes a hold on a contended key takes a turn of its own, since only the key's group can date it. A semaphore whose holds last 40 ms, asked 200 times a second from another group, fell behind in the simulator.
+- A step that makes a hold on a contended key takes a turn of its own, since only the key's group can date it. A semaphore whose holds last 40 ms, asked 200 times a second from another group, serves 40 of those in the simulator, and 24 if a cut divides it.
 - A fetched pin holds no change. So if the key's group is lost between a decision and its resolution, an orphan's copy lacks the members' changes.
 - While pins wait in a queue, one whose home has died can stay for a second, and not for a tenth.

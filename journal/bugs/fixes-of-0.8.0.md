@@ -51,7 +51,7 @@ Three stories of the salvage no longer hit its last step with their faults. `Eve
 
 - `test_so_it_has_for_a_client_that_does_nothing_in_between[is stopped-alice]` failed once on a loaded machine, and passed 60 times of 60 on 0.7.0. By reading, a stop between the two readings of the clock in `ClockWatch::look` would do that.
 - `test_an_interrupted_restore_can_be_run_again` once timed out in its set-up, at low priority and a load average of 90.
-- An `atomic` that fails on a hold which its own earlier step made is still told a wrong `ttl`, if the groups' times differ.
+- An `atomic` that fails on a hold which its own earlier step made was still told a wrong `ttl`, if the groups' times differ. `AtomicHolds.SoIsThatOfOneWhichAnEarlierStepHasMade` now shows it right.
 
 ## The second batch
 

@@ -207,7 +207,7 @@ class Sale:
             time.sleep(0.04)
 
     def admit(self) -> None:
-        """Claims keys apart, within a limit. roamtree-check knows neither, so these have their own record."""
+        """Claims keys apart, within a limit. roamtree-check has no insert-any, so these have their own record."""
         first, second, third, _ = (place.replace("~shop", "~gate") for place in self.places)
         floors = [roamtree.Span(place + "floor/", 1, SEATS, width=2) for place in (first, second)]
         for _ in range(CALLS_EACH // 2):
