@@ -30,10 +30,9 @@ Connection::Connection(Stream stream, std::string host, SharedState& shared_stat
                     [this, &sequencer](Ticket ticket, Call call) {
                       sequencer.add(caller_, ticket, std::move(call));
                     },
-                    {.take =
-                         [this, &sequencer](Ticket ticket, const std::string& key) {
-                           sequencer.take_place(caller_, ticket, key);
-                         },
+                    {.take = [this, &sequencer](
+                                 Ticket ticket,
+                                 const Call& call) { sequencer.take_place(caller_, ticket, call); },
                      .give_up = [this, &sequencer](
                                     Ticket ticket) { sequencer.give_up_place(caller_, ticket); }}),
       client_timeout_(shared_state.settings.client_timeout),
@@ -115,6 +114,11 @@ size_t Connection::read(std::span<char> buffer) {
 }
 
 void Connection::write(Instant now) {
+  // A stream that has taken only a part of its bytes must not be offered fewer.
+  if (const std::string_view first = conversation_.first_packet();
+      !first.empty() && !waiting_since_) {
+    conversation_.consume_output(stream_->write(first));
+  }
   const size_t written = stream_->write(conversation_.output());
   conversation_.consume_output(written);
   if (conversation_.is_over()) {

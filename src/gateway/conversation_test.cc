@@ -15,7 +15,8 @@ using testing::IsEmpty;
 using testing::MatchesRegex;
 using testing::StartsWith;
 
-// Plays the client and the cluster. A scan goes by the key that it starts from.
+// Plays the client and the cluster. A scan goes by the key that it starts from, and a batch by that
+// of its first part.
 class ConversationTest : public testing::Test {
  protected:
   void send(std::string_view lines) {
@@ -55,15 +56,20 @@ class ConversationTest : public testing::Test {
     std::string key;
   };
   std::vector<Running> calls;
+  // Of the latest call.
+  size_t parts = 0;
   int places = 0;
   SharedState shared_state{{}, Random(1)};
-  Conversation conversation{shared_state,
-                            1,
-                            [this](Ticket ticket, const Call& call) {
-                              calls.push_back({ticket, call.key + call.scan.from});
-                            },
-                            {.take = [this](Ticket, const std::string&) { places++; },
-                             .give_up = [this](Ticket) { places--; }}};
+  Conversation conversation{
+      shared_state,
+      1,
+      [this](Ticket ticket, const Call& call) {
+        const bool is_batch = call.kind == Call::Kind::kBatch;
+        const Call& first = is_batch ? *call.operation->first_part : call;
+        parts = is_batch ? call.operation->part_ends.size() : 1;
+        calls.push_back({ticket, first.key + first.scan.from});
+      },
+      {.take = [this](Ticket, const Call&) { places++; }, .give_up = [this](Ticket) { places--; }}};
 };
 
 TEST_F(ConversationTest, WhileOthersHaveSpentTheBudgetOfRowsOnlyOneKeyIsReadAtATime) {
@@ -205,6 +211,58 @@ TEST_F(ConversationTest, ByDefaultAPipelinesReadsAreMadeInOrderAsInRedis) {
   EXPECT_THAT(running(), ElementsAre("data"));
 }
 
+TEST_F(ConversationTest, ABatchGivesEachOfItsPartsItsOwnReply) {
+  send("GET a\nSET b 1\nDEL c\nGET b\nINCR d\nSET b 2\n");
+  EXPECT_EQ(parts, 5);
+  answer("a", {.rows = {{"b", "1"}, {"d", "8"}}, .row_steps = {5, 6}, .count = 5});
+  EXPECT_EQ(replies(), "$-1\r\n+OK\r\n:0\r\n$1\r\n1\r\n:8\r\n");
+  answer("b");
+  EXPECT_EQ(shared_state.rows.used, 0);
+}
+
+TEST_F(ConversationTest, RepliesThatAWriteFollowsLeaveInTwoPacketsOfWholeReplies) {
+  send("SET a 1\nGET b\nSET c 1\nSET d 1\n");
+  answer("a", {.count = 2});
+  EXPECT_EQ(conversation.first_packet(), "+OK\r\n");
+  EXPECT_EQ(replies(), "+OK\r\n$-1\r\n");
+  answer("c", {.count = 2});
+  EXPECT_EQ(conversation.first_packet(), "");
+  EXPECT_EQ(replies(), "+OK\r\n+OK\r\n");
+}
+
+TEST_F(ConversationTest, OfABatchInDoubtOnlyTheWritesThatWereTriedAreUnknown) {
+  send("GET a\nSET b 1\nSET c 1\n");
+  answer("a", {.outcome = Outcome::kUnknown, .message = "Who knows.", .count = 2});
+  EXPECT_THAT(replies(), MatchesRegex("-REFUSED [^\r]*\r\n-UNKNOWN [^\r]*\r\n-REFUSED [^\r]*\r\n"));
+  EXPECT_TRUE(conversation.is_over());
+}
+
+TEST_F(ConversationTest, NoWriteJoinsABatchBehindACommandThatFailsByClosing) {
+  send("KEYS *\nGET a\nSET b 1\n");
+  EXPECT_EQ(parts, 1);
+  answer("a");
+  EXPECT_THAT(running(), IsEmpty());
+  EXPECT_TRUE(conversation.is_broken_off());
+}
+
+TEST_F(ConversationTest, AWatchOfARangeOverlapsNothing) {
+  send("RT.OVERLAP all\nRT.WATCH a b\nRT.WATCH c d\n");
+  EXPECT_EQ(calls.size(), 1);
+}
+
+TEST_F(ConversationTest, ATransactionTakesARowOfTheBudgetForEachValueThatItMayReturn) {
+  send("MULTI\nGET a\nGET a\nGET a\nexec\n");
+  EXPECT_EQ(shared_state.rows.used, 3);
+}
+
+TEST_F(ConversationTest, AStopRefusesOnlyThePartsOfABatchThatDoNotRun) {
+  send("SET a 1\nSET b 1\nSET c 1\n");
+  conversation.wind_down("it stops");
+  answer("a", {.count = 2});
+  EXPECT_EQ(replies(), "+OK\r\n+OK\r\n-REFUSED Not run, because it stops.\r\n");
+  EXPECT_THAT(running(), IsEmpty());
+}
+
 TEST_F(ConversationTest, ReadsOverlapButAWriteRunsAlone) {
   let_reads_overlap();
   send("GET a\nGET b\nSET c 1\nSET d 2\nGET e\nECHO x\n");
@@ -287,9 +345,9 @@ TEST_F(ConversationTest, AfterARefusedSelectNoKeyIsUsedUntilASelectHasRun) {
   EXPECT_THAT(running(), ElementsAre("b"));
 }
 
-TEST_F(ConversationTest, ATransactionFailsAtItsEndAndRunsNothing) {
+TEST_F(ConversationTest, ATransactionThatOnlyRoamtreeRefusesFailsAtItsEndAndRunsNothing) {
   send("MULTI\n");
-  send("SET a 1\nGET a\nexec\n");
+  send("SET a 1\nLPUSH b 1\nexec\n");
   EXPECT_THAT(replies(), StartsWith("+OK\r\n+QUEUED\r\n+QUEUED\r\n-EXECABORT "));
   EXPECT_THAT(running(), IsEmpty());
 }
@@ -364,6 +422,7 @@ TEST_F(ConversationTest, AClientThatDoesNotReadIsNoLongerListenedTo) {
 }
 
 TEST_F(ConversationTest, ASlowClusterStopsTheInputAndBoundsTheRowsInFlight) {
+  shared_state.rows.window = shared_state.rows.limit;
   let_reads_overlap();
   for (int sent = 0; conversation.wants_input(); sent++) {
     ASSERT_LT(sent, 2000);

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/known_issue.h"
+#include "gateway/batch.h"
 
 namespace roamtree::gateway {
 namespace {
@@ -130,7 +131,9 @@ TEST_F(SequencerTest, CallsWaitForARunningWriteThoughNothingShowsThatItsClientHa
   EXPECT_THAT(names(), ElementsAre("a"));
   end("a");
   send(5, {kPut, "seat", "e"});
-  EXPECT_THAT(names(), ElementsAre("b", "c", "d"));
+  EXPECT_THAT(names(), ElementsAre("b"));
+  end("b");
+  EXPECT_THAT(names(), ElementsAre("c", "d", "e"));
 }
 
 TEST_F(SequencerTest, OldWritesStartTogetherButAreAnsweredOnlyOnceALaterPutHasReplacedThem) {
@@ -171,7 +174,7 @@ TEST_F(SequencerTest, OrNoneDoesInTime) {
 TEST_F(SequencerTest, NoAnswerWaitsForAPutBehindALongDel) {
   make_busy(60ms);
   for (const uint64_t id : {1, 2, 3}) send(id, {kPut, "seat", std::to_string(id)});
-  sequencer.take_place(caller(3), {0, kMaxRows}, "seat");
+  sequencer.take_place(caller(3), {0, kMaxRows}, {kErase, "seat"});
   send(4, {kPut, "seat", "4"});
   time += 150ms;
   end("last");
@@ -184,6 +187,62 @@ TEST_F(SequencerTest, OldWritesOfWhichOnlyOneCanSucceedStartTogether) {
   end("last");
   EXPECT_THAT(names(), ElementsAre("1", "2", "3", "4"));
   EXPECT_TRUE(answer("4"));
+}
+
+TEST_F(SequencerTest, OldAddsStartTogetherButAreAnsweredOnlyOnceTheEarlierOnesHaveEnded) {
+  queue_four(Call::atomic({AtomicStep::add("seat", 1)}));
+  end("last");
+  ASSERT_THAT(names(), ElementsAre("1", "2", "3", "4"));
+  EXPECT_FALSE(answer("3"));
+  EXPECT_FALSE(answer("2"));
+  EXPECT_THAT(outcomes, IsEmpty());
+  EXPECT_TRUE(answer("1"));
+  EXPECT_THAT(outcomes, ElementsAre(Outcome::kDone, Outcome::kDone));
+  EXPECT_TRUE(answer("4"));
+}
+
+TEST_F(SequencerTest, SoDoTheTransactionsOfOneLane) {
+  Operation operation;
+  operation.add_key("seat", /*may_write=*/true);
+  queue_four(Call::of(kTransaction, operation));
+  end("last");
+  EXPECT_THAT(names(), ElementsAre("1", "2", "3", "4"));
+}
+
+TEST_F(SequencerTest, ButNotAddsThatAlsoPut) {
+  queue_four(Call::atomic({AtomicStep::add("seat", 1), AtomicStep::put("seat", "0")}));
+  end("last");
+  EXPECT_THAT(names(), ElementsAre("1"));
+}
+
+TEST_F(SequencerTest, NorWritesOfSeveralKeysForWhichAPutWaits) {
+  queue_four(Call::atomic({AtomicStep::put("seat", "a"), AtomicStep::put("aisle", "a")}));
+  send(5, {kPut, "seat", "5"});
+  end("last");
+  EXPECT_THAT(names(), ElementsAre("1"));
+}
+
+TEST_F(SequencerTest, OfABatchThatWritesACrowdedKeyOnlyTheFirstPartRuns) {
+  queue_four({kPut, "seat"});
+  const Call first{kPut, "aisle", "first"};
+  const Call second{kPut, "seat", "second"};
+  BatchBuilder builder;
+  ASSERT_TRUE(builder.add(first) && builder.add(second));
+  send(5, std::move(builder).build());
+  EXPECT_THAT(names(), ElementsAre("first", "last"));
+}
+
+TEST_F(SequencerTest, ABatchWaitsForARunningWriteButStopsShortOfOneThatWaits) {
+  send(1, {kPut, "aisle", "running"});
+  send(2, {kPut, "seat", "also running"});
+  send(3, {kPut, "seat", "waiting"});
+  const std::vector<Call> parts = {{kPut, "box"}, {kPut, "aisle"}, {kPut, "seat"}, {kPut, "stall"}};
+  BatchBuilder builder;
+  for (const Call& part : parts) ASSERT_TRUE(builder.add(part));
+  send(4, std::move(builder).build());
+  EXPECT_THAT(names(), ElementsAre("also running", "running"));
+  end("running");
+  EXPECT_THAT(running.at("").call.operation->written_keys, ElementsAre("box", "aisle"));
 }
 
 TEST_F(SequencerTest, OtherOldWritesKeepTheirOrder) {
@@ -228,6 +287,15 @@ TEST_F(SequencerTest, AWriteThatIsGivenUpUnseenJustAfterItCameKeepsItsOrder) {
   send(2, {kPut, "seat", "given up"});
   time += 50ms;
   send(3, {kPut, "seat", "sale"});
+  end("another's");
+  EXPECT_THAT(names(), ElementsAre("given up"));
+}
+
+TEST_F(SequencerTest, AReadWaitsForSuchAWriteToo) {
+  send(1, {kPut, "seat", "another's"});
+  send(2, {kPut, "seat", "given up"});
+  time += 50ms;
+  send(3, {kGet, "seat", "read"});
   end("another's");
   EXPECT_THAT(names(), ElementsAre("given up"));
 }
@@ -283,7 +351,7 @@ TEST_F(SequencerTest, NorDoesOneThatTakesItsPlaceOnlyThen) {
   caller(1).presence.note_input(time, 100, false);
   time += 300ms;
   read_elsewhere("seat");
-  sequencer.take_place(caller(1), {}, "seat");
+  sequencer.take_place(caller(1), {}, {kErase, "seat"});
   send(1, {kErase, "seat", "given up"});
   wait_out_holds();
   EXPECT_THAT(outcomes, ElementsAre(Outcome::kRefused));
@@ -305,7 +373,7 @@ TEST_F(SequencerTest, SuchAWriteKeepsItsOrderBehindOneThatIsKnownToBeRecent) {
   caller(1), caller(3);
   time += 1s;
   since_input = 50ms;
-  sequencer.take_place(caller(3), {}, "seat");
+  sequencer.take_place(caller(3), {}, {kErase, "seat"});
   read_pipeline(1, 15ms);
   send(1, {kPut, "seat", "given up"});
   send(2, {kPut, "seat", "sale"});
@@ -364,7 +432,7 @@ TEST_F(SequencerTest, AWriteNeedsEvidenceBeforeItWaitsForOneThatHasOnlyItsPlace)
   caller(1).presence.note_reply(time);
   time += kOneHold;
   send(2, {kPut, "seat", "sale"});
-  sequencer.take_place(caller(2), {1, 0}, "aisle");
+  sequencer.take_place(caller(2), {1, 0}, {kErase, "aisle"});
   replies_arrive = false;
   for (const char* key : {"seat", "aisle"}) send(1, {kPut, key, key});
   pass(50ms);
@@ -378,7 +446,7 @@ TEST_F(SequencerTest, AReplyDoesNotMakeAWriteThatTakesItsPlaceLookNew) {
   caller(1).presence.note_input(time, 100, false);
   time += 300ms;
   caller(1).presence.note_reply(time);
-  for (const size_t call : {0, 1, 2}) sequencer.take_place(caller(1), {0, call}, "seat");
+  for (const size_t call : {0, 1, 2}) sequencer.take_place(caller(1), {0, call}, {kErase, "seat"});
   time += 10ms;
   send(2, {kGet, "seat", "read"});
   EXPECT_THAT(names(), IsEmpty());
@@ -395,7 +463,7 @@ TEST_F(SequencerTest, ButOnABusyKeyPipelinedDelsThatTakeTheirPlacesTogetherRunTo
   time += 300ms;
   for (const uint64_t connection : {1, 2, 3, 4}) {
     caller(connection).presence.note_reply(time);
-    sequencer.take_place(caller(connection), {}, "seat");
+    sequencer.take_place(caller(connection), {}, {kErase, "seat"});
   }
   send(2, {kErase, "seat", "second"});
   send(1, {kErase, "seat", "first"});
@@ -408,7 +476,7 @@ TEST_F(SequencerTest, ACallThatWaitsForPlacesHasThemAllStart) {
   size_t awaited = 0;
   for (const uint64_t connection : {1, 2}) {
     caller(connection).note_place_awaited = [&] { awaited++; };
-    sequencer.take_place(caller(connection), {}, "seat");
+    sequencer.take_place(caller(connection), {}, {kErase, "seat"});
   }
   time += 100ms;
   send(3, {kGet, "seat", "read"});
@@ -427,7 +495,7 @@ TEST_F(SequencerTest, CallsThatAreReadLateInOneTurnAreJudgedInTheOrderInWhichThe
 }
 
 TEST_F(SequencerTest, ACallThatWaitsForALongDelIsRefusedAtItsTimeout) {
-  sequencer.take_place(caller(1), {}, "seat");
+  sequencer.take_place(caller(1), {}, {kErase, "seat"});
   time += 100ms;
   send(2, {kGet, "seat", "read"});
   pass(1s);
@@ -445,7 +513,7 @@ TEST_F(SequencerTest, ACallThatWaitsForALongDelIsRefusedAtItsTimeout) {
 }
 
 TEST_F(SequencerTest, WritesThatTookTheirPlacesTogetherStartTogether) {
-  for (const size_t call : {0, 1, 2}) sequencer.take_place(caller(1), {0, call}, "seat");
+  for (const size_t call : {0, 1, 2}) sequencer.take_place(caller(1), {0, call}, {kErase, "seat"});
   for (const size_t call : {0, 1, 2})
     sequencer.add(caller(1), {0, call}, {kErase, "seat", std::to_string(call)});
   sequencer.start_added();
@@ -455,7 +523,7 @@ TEST_F(SequencerTest, WritesThatTookTheirPlacesTogetherStartTogether) {
 
 TEST_F(SequencerTest, AWriteThatTookItsPlaceIsNotRefusedForTheCallsThatWaitForIt) {
   caller(1).presence.note_input(time, 100, false);
-  sequencer.take_place(caller(1), {}, "seat");
+  sequencer.take_place(caller(1), {}, {kErase, "seat"});
   time += 2s;
   send(2, {kGet, "seat", "read"});
   send(1, {kErase, "seat", "last wave"});
@@ -464,8 +532,8 @@ TEST_F(SequencerTest, AWriteThatTookItsPlaceIsNotRefusedForTheCallsThatWaitForIt
 }
 
 TEST_F(SequencerTest, CallsWaitForAPlaceUntilItsWriteHasEndedOrItIsGivenUp) {
-  sequencer.take_place(caller(1), {0, 0}, "seat");
-  sequencer.take_place(caller(1), {0, 1}, "aisle");
+  sequencer.take_place(caller(1), {0, 0}, {kErase, "seat"});
+  sequencer.take_place(caller(1), {0, 1}, {kErase, "aisle"});
   time += 100ms;
   send(2, {kPut, "seat", "sale"});
   send(3, {kGet, "aisle", "read"});
@@ -528,6 +596,51 @@ TEST_F(SequencerTest, AScanThatBeginsAtAWrittenKeyWaitsForIt) {
            .value = "down",
            .scan = {.to = successor_of("seat"), .limit = 1, .reverse = true}});
   EXPECT_THAT(names(), ElementsAre("write ", "write seat"));
+}
+
+Call claim_of(const std::string& name, const KeyRange& seats, const std::string& counter) {
+  Call call = Call::of(kOther, {.written_keys = {counter}, .range = seats, .writes_range = true});
+  call.value = name;
+  return call;
+}
+
+TEST_F(SequencerTest, CallsWaitForAWriteToARangeOrToSeveralKeys) {
+  send(1, claim_of("claim", {"row", "rox"}, "sold"));
+  send(2, {kGet, "row7", "in its range"});
+  send(3, {kPut, "sold", "at its step"});
+  send(4, claim_of("rival", {"a", "row1"}, "other"));
+  send(5, {kGet, "rox", "beyond"});
+  EXPECT_THAT(names(), ElementsAre("beyond", "claim"));
+  end("claim");
+  EXPECT_THAT(names(), ElementsAre("at its step", "beyond", "in its range", "rival"));
+}
+
+TEST_F(SequencerTest, SuchAWriteWaitsForThoseToAnyOfItsKeys) {
+  send(1, {kPut, "row7", "seat"});
+  send(2, {kPut, "sold", "counter"});
+  send(3, claim_of("claim", {"row", "rox"}, "sold"));
+  end("counter");
+  EXPECT_THAT(names(), ElementsAre("seat"));
+  end("seat");
+  EXPECT_THAT(names(), ElementsAre("claim"));
+}
+
+TEST_F(SequencerTest, AScanStopsShortOfTheNearestRangeThatIsBeingWritten) {
+  send(1, claim_of("claim", {"m", "p"}, "~"));
+  for (const char* key : {"n", "x"})
+    sequencer.take_place(caller(2), {0, size_t(*key)}, {kErase, key});
+  time += 100ms;
+  send(3, {.kind = kScan, .value = "up", .scan = {.limit = 1}});
+  send(4, {.kind = kScan, .value = "down", .scan = {.to = "w", .limit = 1, .reverse = true}});
+  EXPECT_EQ(running.at("up").call.scan.to, "m");
+  EXPECT_EQ(running.at("down").call.scan.from, "p");
+}
+
+TEST_F(SequencerTest, AClientThatHasHungUpClaimsNothingOnceAnotherHasUsedAKey) {
+  sequencer.note_departure(caller(1), Departure::kHungUp);
+  read_elsewhere("row7");
+  send(1, claim_of("claim", {"row", "rox"}, "sold"));
+  EXPECT_EQ(refused, 1);
 }
 
 TEST_F(SequencerTest, WritesThatCameFarApartStartInTurn) {
