@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/probes.h"
 #include "sim/atomic_story.h"
 
 namespace roamtree::sim::contention_test {
@@ -219,11 +220,16 @@ TEST_F(Contention, AWriteThatFailsInItsOwnGroupAsksNoOtherAndIsRecorded) {
 }
 
 TEST_F(Contention, ARefusalNamesTheKeyAndStatusBlamesNoServer) {
+  const auto give_ups = [] {
+    return Probe::counts().at("atomic: a joint attempt gave up on a key");
+  };
+  const uint64_t earlier_give_ups = give_ups();
   Trap& resolutions = cluster.intercept(is_resolving);
   ASSERT_TRUE(run({S::put("t", ""), S::add("m", 1)}).ok());
   const Result result = run({S::put("a", ""), S::add("m", 1)}, {.timeout = 8s});
   EXPECT_EQ(result.outcome, Outcome::kRefused);
   EXPECT_THAT(result.message, HasSubstr("the key \"m\""));
+  EXPECT_GT(give_ups(), earlier_give_ups);
   for (SimulatedServer& server : cluster.servers()) {
     for (const pb::Outage& outage : server.process().outages()) {
       EXPECT_NE(outage.cause(), pb::Outage::UNEXPLAINED);

@@ -20,6 +20,7 @@ constexpr int kExitBadInput = 2;
 // Fewer than one run in 200 reaches these, so even a large batch may miss one by chance. For each,
 // a story or a unit test requires that it is reached, and --require-probes does not.
 const std::set<std::string_view> kProbesOfDirectedTests = {
+    "atomic: a joint attempt gave up on a key",
     "bound: a slice's growth before its seal",
     "retirement: a retired target had adopted a slice",
     "retirement: a retired target had not adopted a slice",
