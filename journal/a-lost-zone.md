@@ -37,6 +37,6 @@ The slowest call, and the p99 of the calls that began in each tenth of a second 
 
 ## What is left
 
-- A zone that loses its power closes no link, so its relays are still replaced after five reports.
+- A zone that loses its power closes no link, so its relays are still replaced after five reports. After two, they are sent no clients.
 - If the planner is lost too, its successor listens for five reports before it changes anything.
 - A link that is merely reset costs a relay its place. Its clients go to another, and no call fails.

@@ -1,6 +1,7 @@
 # An opening is dealt out wide, in one step
 
 A home that falls 15 ms behind cuts its hot keys into [12 to 32 slices](../src/balance/surge.h), and moves them all at once. Each has spare targets.
+Shares follow the servers' room, no cut falls in a hot row, and a standing queue counts as load: [the last part](#a-fleet-in-the-simulator) has those changes, and the parts before it are of the first design.
 It tells the relays of each new route. They tell their clients, whose queued calls then follow their keys.
 On real processes that were slowed down, the median opening's slowest call went from 890 ms to 320, and the p99 of the rest of that second from 650 ms to 50.
 That meets the aim, of 50 ms after 250 ms, in four openings of nine. On a fleet it is still missed: `drop` at 1.5M had a call of 722 ms, where earlier versions had 1.0 to 1.8 s.
@@ -61,3 +62,44 @@ On 100 machines, at d19af22, `onsale`'s openings still had calls of 1.0 to 1.6 s
 ## What is left
 
 The hottest row is an eighth of an event and stays on one home, whose backlog is the last to clear. A wide spread also costs a little while it lasts: the median was about 1 ms higher in one pair of runs of three.
+
+## A fleet in the simulator
+
+At 6M on the fleet, openings still had calls of 1.2 to 1.9 s. To trace them, the simulator ran 120 servers with 20 relays, 40 gathered leaders, a gap of 8 ms and a round trip of 2 ms.
+The traffic was the benchmark's, from 40 clients, and one call stood for 50. Each host's clock was charged 0.9 µs for a read, 2.2 for a write, 1.1 for a relayed call, 2 for one sent on as a continuation, and 30 for a packet.
+Its median was then 22 ms, against the fleet's 35. It has no stalls, slow machines or cold reads, and charges nothing for a call that is forwarded flat. The program reached into private members, and was not kept.
+
+| Step, in ms from the opening | Before |
+|---|---|
+| The first windows of calls arrive | 12 |
+| Clients have had an answer, and state their queues | About 40 |
+| The deal, in 12 to 15 slices, by an estimate of 1.5 to 3 servers' work where there were 3.5 to 6 | 40 to 80 |
+| Sealed | 10 more |
+| Adopted | 27 to 60 more |
+| The source has passed on what waited there | 250 to 400 |
+| The targets with the hottest rows have cleared their backlogs | 400 to 1,200 |
+
+The last step is the longest, and it had three causes.
+
+- **Targets were filled by the estimate.** Now there is a slice for each server that has room, and the work is dealt as if it would fill them all. A target is told of twice the estimate, so that it does not take the hottest slice of two homes.
+- **Cuts fell in hot rows.** On the fleet 426,000 scans a second crossed a cut. The homes that stayed 90% busy with 60,000 to 170,000 calls a second, where others served 400,000, were the two sides of such cuts.
+  A regression of busy time, over 2,858 half seconds of homes, gave 1.1 µs for a call, 0.8 for sending a scan on and 2.2 for receiving it. The plan had priced a crossing as one read, at the target alone. It is now three, shared by both sides.
+- **A home that just kept up was in no surge,** though it had no time left for its backlog. One stayed at 100% for a second. A loop that is 95% busy, and whose arrivals wait 3 ms for their turn, now counts a quarter of its time more.
+
+These are slowest calls in ms, one for each seed. The rows do not add up to one series, since [flat moves](flat-moves.md) came between the third and the fourth.
+
+| Each with those above | `drop` at 6M, seeds 1 to 3 | Seeds 4 and 5 | `onsale` at 6M, seeds 1 to 3 | At 7.5M |
+|---|---|---|---|---|
+| Before | 831, 454, 806 | | 401, 385, 557 | |
+| Shares by room, and the price of a cut | 316, 738, 508 | | 437, 353, 661 | |
+| A standing queue, and twice the estimate | 316, 459, 763 | | 355, 510, 640 | |
+| Flat moves, without the standing queue | 195, 291, 328 | 401, 1,075 | Not run, 247, 547 | 287, 326 |
+| **With it** | 292, 292, 384 | 416, 597 | Not run, 248, 406 | 270, 237 |
+
+So the changes help `drop`, and alone they do nothing for `onsale`, whose time went at the source. The standing queue cuts the worst cases, and costs the mild ones a little: it sometimes divides a hottest row that would have drained.
+A fleet must show what the price of a cut gains, since this model has few such cuts.
+
+**Among full servers** a queue mostly comes of a stall, and moves and changes of relay made it last for seconds on one machine. So while every other server's load is over 0.7, a standing queue counts for nothing, and a surge in keys that were dealt before must last 500 ms.
+No client is sent to another relay while all are 80% busy.
+
+**Not built.** Ending a round after 4 ms of excess would notice an opening about 35 ms sooner, but the bursts of an 8 ms gap are as large. The hottest row of `drop` needs most of a home, so its backlog still takes some hundreds of milliseconds to clear.

@@ -105,6 +105,18 @@ TEST_F(LoadMeterTest, SeesASurgeInAQueueThatStandsButNotInOneThatDrains) {
   EXPECT_FALSE(meter.last_round().is_surge);
 }
 
+TEST_F(LoadMeterTest, SeesNoSurgeInAStandingQueueWhileAllOthersAreFull) {
+  for (uint64_t server = 1; server <= 3; server++) {
+    planner_advice.add_offers()->set_server(server);
+    planner_advice.mutable_offers()->rbegin()->mutable_load()->set_load(0.8F);
+  }
+  serve(3s, 90);
+  signal.busy = 0.95F;
+  signal.queue = 10ms;
+  serve(500ms, 90);
+  EXPECT_FALSE(meter.last_round().is_surge);
+}
+
 TEST_F(LoadMeterTest, CountsTimeThatTheHostTakes) {
   planner_advice.mutable_own()->set_unusual_theft(0.3F);
   serve(3s, 20);

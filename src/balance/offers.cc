@@ -24,6 +24,8 @@ constexpr float kWeightOfReport = 0.05F;
 constexpr float kWeightOfNeighbours = 0.25F;
 // Up to this much more than twice the median, what a host takes is chance.
 constexpr float kChanceTheft = 0.05F;
+// A loop is about 80% busy at this load.
+constexpr float kNearlyFullLoad = 0.7F;
 
 float median(std::vector<float> figures) {
   std::ranges::sort(figures);
@@ -75,6 +77,13 @@ std::vector<Offer> list_groups(const ClusterView& cluster_view, const pb::Direct
 }
 
 }  // namespace
+
+bool are_all_others_full(const pb::PlannerAdvice& planner_advice) {
+  const auto is_full = [&](const Offer& offer) {
+    return offer.server() == planner_advice.own().server() || offer.load().load() > kNearlyFullLoad;
+  };
+  return planner_advice.offers_size() > 1 && std::ranges::all_of(planner_advice.offers(), is_full);
+}
 
 void Offers::judge_speeds() {
   const auto earlier = std::exchange(slowness_, compare_speeds(cluster_view_));

@@ -8,6 +8,10 @@
 
 namespace roamtree::balance {
 
+// Whether every other server that could take keys is nearly full. A queue then mostly comes of a
+// stall, and a move only adds work to servers that have no time for it.
+bool are_all_others_full(const pb::PlannerAdvice& planner_advice);
+
 class Offers {
  public:
   explicit Offers(const ClusterView& cluster_view) : cluster_view_(cluster_view) {}

@@ -21,6 +21,11 @@ constexpr int kReportsInWait = 3;
 constexpr Duration kLongestCountedDelay = 20ms;
 // After this many report periods, clients have done as they were told, and the reports show it.
 constexpr int kPeriodsPerTransfer = 4;
+// A client that changes its relay costs a handshake, and no relay has time for that if all are this
+// busy.
+constexpr float kBusyWithoutRoom = 0.8F;
+// A relay that has missed this many reports may be dead, and would only seem to have room.
+constexpr int kMissedReportsOfRelay = 2;
 // A server is deaf once it has missed the planner's answers for so many periods, and until it has
 // had them for as many. That is longer than a change of planners takes.
 constexpr int kPeriodsOfDeafness = 8;
@@ -135,7 +140,7 @@ std::optional<pb::Topology> TopologyPlanner::plan(const pb::Directory& directory
     return next;
   }
   if (now - std::max(changed_at_, transferred_at_) >= period * kPeriodsPerTransfer) {
-    transfers_ = share_out_clients(shares_in(next));
+    transfers_ = share_out_clients(shares_in(next, now - period * kMissedReportsOfRelay));
     if (!transfers_.empty()) {
       transfers_serial_ = random_.nonzero();
       transferred_at_ = now;
@@ -187,15 +192,18 @@ Duration TopologyPlanner::deafness_time(const pb::Directory& directory) const {
   return kPeriodsOfDeafness * settings_.period_for(directory.servers_size());
 }
 
-std::vector<RelayShare> TopologyPlanner::shares_in(const pb::Topology& topology) const {
+std::vector<RelayShare> TopologyPlanner::shares_in(const pb::Topology& topology,
+                                                   Instant heard_since) const {
   std::vector<RelayShare> shares;
+  bool has_room = false;
   for (const uint64_t relay : topology.relays()) {
     const auto found = heard_.find(PeerId{relay});
-    if (found == heard_.end()) continue;
+    if (found == heard_.end() || found->second.at < heard_since) continue;
     const Heard& heard = found->second;
+    has_room |= heard.server.busy < kBusyWithoutRoom;
     shares.push_back({PeerId{relay}, heard.server.callers.attached(), heard.wait});
   }
-  return shares;
+  return has_room ? shares : std::vector<RelayShare>();
 }
 
 Demand TopologyPlanner::highest_demand(Demand present, Instant now) {

@@ -52,7 +52,8 @@ class TopologyPlanner {
   bool hears_most(const pb::Directory& directory) const;
   std::vector<TopologyServer> candidates(const pb::Directory& directory) const;
   Duration deafness_time(const pb::Directory& directory) const;
-  std::vector<RelayShare> shares_in(const pb::Topology& topology) const;
+  // Empty if no relay has room for more clients.
+  std::vector<RelayShare> shares_in(const pb::Topology& topology, Instant heard_since) const;
   Demand highest_demand(Demand present, Instant now);
 
   const Settings& settings_;

@@ -187,6 +187,15 @@ TEST_F(TopologyTest, ASlowRelayIsToldToSendItsClientsAwayLongBeforeItIsReplaced)
   EXPECT_EQ(sent_away[delayed], 20);
 }
 
+TEST_F(TopologyTest, NoClientIsSentAwayWhileNoRelayHasRoom) {
+  surge();
+  rate = 5'000'000;
+  run_for(10s);
+  delayed = PeerId{topology().relays(5)};
+  run_for(1500ms);
+  EXPECT_TRUE(sent_away.empty());
+}
+
 TEST_F(TopologyTest, RelaysThatAreShortOfTimeGetALongerGapAndThenCompany) {
   surge();
   rate = 4'200'000;
