@@ -136,6 +136,7 @@ struct AtomicOptions {
   std::optional<RequestId> request_id;
   bool make_request_id = false;
   Timeout timeout;
+  std::function<bool()> should_give_up = {};
 };
 
 struct AddOptions {
@@ -187,7 +188,7 @@ inline std::string end_of_keys() {
   return bound;
 }
 
-// In these three, `request_id`, `timeout` and `make_request_id` are as in WriteOptions. The ID
+// In these three, the fields that WriteOptions also has are as there, but for `ttl`. The ID
 // covers the whole operation, and belongs to the first span's first key, or to `from`.
 struct ClaimOptions {
   // The claimed keys are erased this long after the claim.
@@ -206,6 +207,7 @@ struct ClaimOptions {
   // seats are wanted side by side. Turn it on for general admission, and leave `leave_no_single`
   // off. There is no gain to measure (journal/absent-keys.md).
   bool apart = false;
+  std::function<bool()> should_give_up = {};
 };
 
 struct TakeOptions {
@@ -214,6 +216,7 @@ struct TakeOptions {
   std::optional<RequestId> request_id;
   Timeout timeout;
   bool make_request_id = false;
+  std::function<bool()> should_give_up = {};
 };
 
 struct EraseRangeOptions {
@@ -221,6 +224,7 @@ struct EraseRangeOptions {
   // It counts from the last progress, so that a range may be of any size.
   Timeout timeout;
   bool make_request_id = false;
+  std::function<bool()> should_give_up = {};
 };
 
 // One node on the path of a lookup.
@@ -409,6 +413,7 @@ class Client {
   class Impl;
   friend struct GivingUp;
   friend struct RequestDates;
+  friend class StampedLookups;
 
   std::unique_ptr<Impl> impl_;
 };

@@ -476,6 +476,7 @@ The first letter of an ID names the part. [The README](../../README.md#known-iss
 | Entry | |
 |---|---|
 | [a-busy-link-looks-clogged](a-busy-link-looks-clogged.md) | Reads were refused on a link with no queue |
+| [a-greedy-client-of-a-gateway](a-greedy-client-of-a-gateway.md) | One client's large reads got a gateway's others refused |
 | [the-checker-gives-up-on-overwritten-holds](the-checker-gives-up-on-overwritten-holds.md) | A seed that got no verdict |
 | [the-checker-ran-out-of-time-on-unknown-writes](the-checker-ran-out-of-time-on-unknown-writes.md) | The simulator now tells its checker which unknown writes took effect |
 | [a-third-failure-among-five-replicas](a-third-failure-among-five-replicas.md) | A seed whose faults went beyond the promise |

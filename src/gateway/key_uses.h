@@ -10,7 +10,7 @@
 #include <string>
 
 #include "base/clock.h"
-#include "gateway/job.h"
+#include "gateway/call.h"
 
 namespace roamtree::gateway {
 
@@ -18,10 +18,11 @@ class KeyUses {
  public:
   // `came_at` is when the call reached the kernel, or later.
   void note(Instant now, Instant came_at, uint64_t connection, const Call& call);
-  // Whether a call of another connection may have used the key at `time` or later.
-  bool by_another_since(Instant time, uint64_t connection, const std::string& key) const;
-  // Whether such a call that came at `time` or later may have used it.
-  bool by_a_call_from(Instant time, uint64_t connection, const std::string& key) const;
+  // Whether a call of another connection may have used a key that `write` may change, at `time` or
+  // later. Any key counts for a write to a range.
+  bool by_another_since(Instant time, uint64_t connection, const Call& write) const;
+  // Whether such a call that came at `time` or later may have used one.
+  bool by_a_call_from(Instant time, uint64_t connection, const Call& write) const;
 
  private:
   struct Use {
@@ -52,9 +53,9 @@ class KeyUses {
     Use use;
   };
 
-  // Whether any use of the key counts. None from before `time` does.
-  bool has_use(Instant time, const std::string& key,
-               absl::FunctionRef<bool(const Use&)> counts) const;
+  void note_key(Instant now, Instant came_at, uint64_t connection, const std::string& key);
+  // Whether any use of the write's keys counts. None from before `time` does.
+  bool has_use(Instant time, const Call& write, absl::FunctionRef<bool(const Use&)> counts) const;
 
   Generation newer_;
   Generation older_;

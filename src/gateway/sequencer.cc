@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <iterator>
 
+#include "gateway/batch.h"
+#include "walk/steps.h"
+
 namespace roamtree::gateway {
 namespace {
 
@@ -28,14 +31,6 @@ Result uncovered() {
           .message = "The key was so busy that an earlier write may have taken effect afterwards."};
 }
 
-// Names the write's condition if its success makes that false, and is empty otherwise.
-std::string spent_condition(const Call& call) {
-  if (call.kind == Call::Kind::kInsert) return "absent";
-  const bool erases = call.kind == Call::Kind::kErase;
-  if (!call.write.if_value) return erases ? "present" : "";
-  return erases || call.value != *call.write.if_value ? "=" + *call.write.if_value : "";
-}
-
 // Whether it replaces any value, and tells nothing of that. A repeat of a request ID might not run.
 bool is_plain_put(const Call& call) {
   const WriteOptions& write = call.write;
@@ -43,16 +38,16 @@ bool is_plain_put(const Call& call) {
          !write.return_previous && !write.request_id;
 }
 
-// The part of a scan that comes before it reaches the key, if there is any.
-std::optional<Call> shorten(const Call& call, const std::string& key) {
+// The part of a scan that comes before it reaches the keys, if there is any.
+std::optional<Call> shorten(const Call& call, const KeyRange& keys) {
   if (call.kind != Call::Kind::kScan || call.scan.limit == 0) return std::nullopt;
   // The library must see a bound that is too long, to refuse it.
   if (std::max(call.scan.from.size(), call.scan.to.size()) > kMaxKeyBytes + 1) return std::nullopt;
   Call part = call;
-  if (call.scan.reverse) {
-    part.scan.from = successor_of(key);
-  } else if (key > call.scan.from) {
-    part.scan.to = key;
+  if (call.scan.reverse && !keys.high.empty()) {
+    part.scan.from = keys.high;
+  } else if (!call.scan.reverse && keys.low > call.scan.from) {
+    part.scan.to = keys.low;
   } else {
     return std::nullopt;
   }
@@ -67,22 +62,22 @@ void Sequencer::add(Caller& caller, Ticket ticket, Call call) {
   added_.push_back({.origin = {caller.connection, ticket, number},
                     .call = std::move(call),
                     .caller = &caller,
-                    .date = number == 0 ? CallDate{} : writes_.at(number).member.date,
+                    .date = number == 0 ? CallDate{} : writes_.at(number).entry.member().date,
                     .has_taken_place = number != 0});
 }
 
-void Sequencer::take_place(Caller& caller, Ticket ticket, const std::string& key) {
+void Sequencer::take_place(Caller& caller, Ticket ticket, const Call& call) {
   const Instant now = clock_.now();
   CallDate date = caller.presence.date_call(now);
   // No reply leaves while it waits, so the one before it is no evidence against later calls.
   date.earliest = std::min(date.earliest, caller.presence.busy_since());
-  const Call erase{.kind = Call::Kind::kErase, .key = key};
-  add_write(caller, ++last_number_, erase, date);
-  writes_.at(last_number_).is_overtaken = is_overtaken(caller.connection, key, date);
-  if (ticket.call >= kMaxRows) queues_.at(key).note_later_wave(last_number_);
+  Write& write = add_write(caller, ++last_number_, call, date);
+  write.is_overtaken = is_overtaken(caller.connection, call, date);
+  write.taken_by = &caller;
+  write.entry.set_unawaited(true);
+  if (ticket.call >= kMaxRows) write.entry.note_later_wave();
   places_.emplace(std::tuple(caller.connection, ticket.job, ticket.call), last_number_);
-  unawaited_.emplace(std::pair(key, last_number_), &caller);
-  uses_.note(now, date.latest, caller.connection, erase);
+  uses_.note(now, date.latest, caller.connection, call);
 }
 
 void Sequencer::give_up_place(const Caller& caller, Ticket ticket) {
@@ -92,16 +87,10 @@ void Sequencer::give_up_place(const Caller& caller, Ticket ticket) {
 uint64_t Sequencer::claim_place(const Caller& caller, Ticket ticket) {
   const auto place = places_.extract({caller.connection, ticket.job, ticket.call});
   if (!place) return 0;
-  unawaited_.erase({writes_.at(place.mapped()).key, place.mapped()});
+  Write& write = writes_.at(place.mapped());
+  write.taken_by = nullptr;
+  write.entry.set_unawaited(false);
   return place.mapped();
-}
-
-// All at once, or each would start only when the one before it had ended.
-void Sequencer::await_places(const std::string& key, uint64_t number) {
-  const auto first = unawaited_.lower_bound({key, 0});
-  const auto last = unawaited_.lower_bound({key, number});
-  for (auto place = first; place != last; ++place) place->second->note_place_awaited();
-  unawaited_.erase(first, last);
 }
 
 void Sequencer::release_held() {
@@ -131,7 +120,7 @@ void Sequencer::refuse_overdue() {
       refuse_(waiting.origin, refusal(kTooLong));
       return true;
     });
-    std::erase_if(write.covered_answers, [&](const Answer& answer) {
+    std::erase_if(write.held_answers, [&](const Answer& answer) {
       if (answer.due > now) {
         next = std::min(next, answer.due);
         return false;
@@ -163,7 +152,10 @@ void Sequencer::start_added() {
       deferred_.push_back(std::move(waiting));
       continue;
     }
-    if (!has_its_place(waiting)) waiting.origin.number = ++last_number_;
+    if (!has_its_place(waiting)) {
+      waiting.origin.number = ++last_number_;
+      stop_short_of_crowds(waiting.call);
+    }
     waiting.held_since = std::min(waiting.held_since, now);
     waiting.since = now;
     judge(std::move(waiting));
@@ -186,11 +178,20 @@ void Sequencer::place_old_writes(Instant now) {
   for (auto& [due, waiting] : held_) place_if_old(waiting);
 }
 
+void Sequencer::stop_short_of_crowds(Call& call) const {
+  if (call.kind != Call::Kind::kBatch) return;
+  const Operation& batch = *call.operation;
+  const auto crowded = std::ranges::find_if(batch.steps, [this](const AtomicStep& step) {
+    return walk::StepView{.kind = step.kind}.writes() && queues_.is_crowded(step.key);
+  });
+  call = first_parts(call, part_of_step(batch, crowded - batch.steps.begin()));
+}
+
 void Sequencer::judge(Waiting waiting) {
   if (waiting.call.is_write() && !admit_write(waiting)) return;
   note_use(waiting.since, waiting);
   const uint64_t number = waiting.origin.number;
-  if (is_plain_put(waiting.call)) queues_.at(waiting.call.key).offer_cover(number);
+  if (is_plain_put(waiting.call)) writes_.at(number).entry.offer_cover();
   if (start_or_wait(std::move(waiting), std::nullopt)) note_running(number);
 }
 
@@ -204,17 +205,17 @@ bool Sequencer::admit_write(Waiting& waiting) {
   const Instant now = waiting.since;
   const Duration held_for = now - waiting.held_since;
   const auto is_used_since = [&](Instant time) {
-    return uses_.by_another_since(time, waiting.origin.connection, waiting.call.key);
+    return uses_.by_another_since(time, waiting.origin.connection, waiting.call);
   };
   const Instant safe_from = waiting.has_taken_place ? waiting.date.latest - kLateAfter : kNever;
   // Once it has its place, later calls wait for it.
-  const bool is_too_late = has_its_place(waiting) ? writes_.at(waiting.origin.number).is_overtaken
-                                                  : is_overtaken(waiting.origin.connection,
-                                                                 waiting.call.key, waiting.date);
+  const bool is_too_late =
+      has_its_place(waiting) ? writes_.at(waiting.origin.number).is_overtaken
+                             : is_overtaken(waiting.origin.connection, waiting.call, waiting.date);
   const Presence::Verdict verdict =
       is_too_late ? kRefuse : presence.judge_write(now, held_for, safe_from, is_used_since);
   if (verdict == kBegin || verdict == kRefuse)
-    reservation_.note_write(now, waiting.origin.connection);
+    reservation_.note_write(now, waiting.origin.connection, waiting.call);
   if (verdict == kRefuse || (verdict != kBegin && held_for >= timeout_)) {
     refuse_(waiting.origin,
             refusal(presence.has_departed()
@@ -232,12 +233,14 @@ bool Sequencer::admit_write(Waiting& waiting) {
       add_write(*waiting.caller, number, waiting.call, date);
       if (verdict != kBegin) note_use(now, waiting);
     }
-    if (may_have_left) queues_.at(waiting.call.key).note_blocking(number);
+    if (may_have_left) writes_.at(number).entry.note_blocking();
     if (!waiting.call.write.should_give_up) stop_retries_if_departed(waiting);
   }
   if (verdict == kBegin) return true;
   if (verdict == kHoldAndReadAhead) waiting.caller->wake();
-  if (verdict == kAwaitAcknowledgement && held_for == 0ms && reservation_.may_begin(now)) {
+  // One acknowledgement serves a whole batch, so that needs no reservation.
+  if (verdict == kAwaitAcknowledgement && held_for == 0ms &&
+      waiting.call.kind != Call::Kind::kBatch && reservation_.may_begin(now)) {
     reservation_.begin(now, waiting.origin.connection, waiting.caller->keys_to_write());
   }
   if (!has_its_place(waiting))
@@ -246,16 +249,17 @@ bool Sequencer::admit_write(Waiting& waiting) {
   return false;
 }
 
-bool Sequencer::is_overtaken(uint64_t connection, const std::string& key, CallDate date) const {
+bool Sequencer::is_overtaken(uint64_t connection, const Call& write, CallDate date) const {
   const Instant far_later = date.latest + kLateAfter;
-  return far_later <= clock_.now() && uses_.by_a_call_from(far_later, connection, key);
+  return far_later <= clock_.now() && uses_.by_a_call_from(far_later, connection, write);
 }
 
-void Sequencer::add_write(const Caller& caller, uint64_t number, const Call& call, CallDate date) {
-  const auto has_departed = std::make_shared<std::atomic<bool>>(caller.presence.has_departed());
-  const WriteQueue::Member member{number, caller.connection, date};
-  queues_[call.key].add(member, spent_condition(call));
-  writes_.emplace_hint(writes_.end(), number, Write{member, call.key, has_departed});
+Sequencer::Write& Sequencer::add_write(const Caller& caller, uint64_t number, const Call& call,
+                                       CallDate date) {
+  const WriteQueue::Member member{number, caller.connection, date, call.operation == nullptr};
+  Write write{.entry = queues_.add(member, call),
+              .has_departed = std::make_shared<std::atomic<bool>>(caller.presence.has_departed())};
+  return writes_.emplace_hint(writes_.end(), number, std::move(write))->second;
 }
 
 void Sequencer::stop_retries_if_departed(Waiting& waiting) {
@@ -278,15 +282,18 @@ bool Sequencer::start_or_wait(Waiting waiting, Timeout timeout) {
     refuse_(waiting.origin, refusal(kClosed));
     return false;
   }
-  Write* write = write_to_wait_for(waiting);
+  const auto [conflict, needs_cover] = judge_in_queues(waiting);
   std::optional<Call> shortened;
-  if (write != nullptr && waiting.shortened_at != write->key) {
-    shortened = shorten(waiting.call, write->key);
+  if (conflict && waiting.shortened_at != conflict->keys) {
+    shortened = shorten(waiting.call, conflict->keys);
   }
-  if (write != nullptr && !shortened) {
+  if (conflict && !shortened) {
     next_timeout_ = std::min(next_timeout_, waiting.since + timeout_);
-    await_places(write->key, waiting.origin.number);
-    write->followers.push_back(std::move(waiting));
+    // All at once, or each would start only when the one before it had ended.
+    for (const uint64_t number : WriteQueues::take_unawaited(*conflict, waiting.origin.number)) {
+      writes_.at(number).taken_by->note_place_awaited();
+    }
+    writes_.at(conflict->write).followers.push_back(std::move(waiting));
     return false;
   }
   if (timeout && *timeout <= 0ms) {
@@ -295,23 +302,38 @@ bool Sequencer::start_or_wait(Waiting waiting, Timeout timeout) {
   }
   const Origin origin = waiting.origin;
   if (shortened) {
-    waiting.shortened_at = write->key;
+    waiting.shortened_at = conflict->keys;
     shortened_.emplace(origin.number, std::move(waiting));
     start_(origin, std::move(*shortened), timeout);
   } else {
-    if (waiting.call.is_write()) queues_.at(waiting.call.key).note_start(origin.number);
+    if (waiting.call.is_write()) {
+      Write& write = writes_.at(origin.number);
+      write.entry.note_start();
+      write.needs_cover = needs_cover;
+      write.answer_due = waiting.since + timeout_;
+    }
     start_(origin, std::move(waiting.call), timeout);
   }
   return true;
 }
 
-void Sequencer::await_cover(const std::string& key, Answer answer) {
-  const auto queue = queues_.find(key);
-  const std::optional<uint64_t> cover =
-      queue == queues_.end() ? std::nullopt : queue->second.cover_for(answer.origin.number);
+void Sequencer::await_cover(Answer answer) {
+  const std::optional<uint64_t> cover = queues_.cover_for(*answer.key, answer.origin.number);
   if (!cover) return refuse_(answer.origin, uncovered());
+  hold(std::move(answer), *cover);
+}
+
+void Sequencer::await_peers(Answer answer) {
+  std::vector<uint64_t>& peers = answer.peers;
+  while (!peers.empty() && !writes_.contains(peers.back())) peers.pop_back();
+  if (peers.empty()) return refuse_(answer.origin, std::move(answer.result));
+  const uint64_t last = peers.back();
+  hold(std::move(answer), last);
+}
+
+void Sequencer::hold(Answer answer, uint64_t until_write) {
   next_timeout_ = std::min(next_timeout_, answer.due);
-  writes_.at(*cover).covered_answers.push_back(std::move(answer));
+  writes_.at(until_write).held_answers.push_back(std::move(answer));
 }
 
 Timeout Sequencer::time_left(const Waiting& waiting) const {
@@ -321,39 +343,32 @@ Timeout Sequencer::time_left(const Waiting& waiting) const {
 void Sequencer::note_running(uint64_t number) {
   if (const auto write = writes_.find(number); write != writes_.end()) {
     write->second.started_at = clock_.now();
-    queues_.at(write->second.key).note_blocking(number);
+    write->second.entry.note_blocking();
   }
 }
 
-Sequencer::Write* Sequencer::write_to_wait_for(const Waiting& waiting) {
-  if (queues_.empty()) return nullptr;
-  const std::optional<KeyRange> range = waiting.call.range();
-  if (!range) return nullptr;
-  const auto own = writes_.find(waiting.origin.number);
-  const WriteQueue::Member call =
-      own != writes_.end()
-          ? own->second.member
-          : WriteQueue::Member{
-                waiting.origin.number, waiting.origin.connection, {waiting.since, waiting.since}};
-  auto low = queues_.lower_bound(range->low);
-  auto high = range->high.empty() ? queues_.end() : queues_.lower_bound(range->high);
-  const Instant now = clock_.now();
-  while (low != high) {
-    WriteQueue& queue = (waiting.call.scan.reverse ? --high : low++)->second;
-    const WriteQueue::Verdict verdict = queue.judge(call, now);
-    if (verdict.write_to_wait_for) return &writes_.at(*verdict.write_to_wait_for);
-    if (verdict.needs_cover) own->second.cover_due = waiting.since + timeout_;
+WriteQueues::Verdict Sequencer::judge_in_queues(const Waiting& waiting) {
+  if (writes_.empty()) return {};
+  const Origin& origin = waiting.origin;
+  WriteQueue::Member member{origin.number, origin.connection, {waiting.since, waiting.since}};
+  if (const auto own = writes_.find(origin.number); own != writes_.end()) {
+    member = own->second.entry.member();
   }
-  return nullptr;
+  return queues_.judge(member, waiting.call, clock_.now());
 }
 
 bool Sequencer::note_result(const Origin& origin, const Result& result) {
   const auto write = writes_.find(origin.number);
   if (write != writes_.end() && (result.ok() || result.outcome == Outcome::kNo)) {
-    const Write& answered = write->second;
-    queues_.at(answered.key).note_answer(answered.started_at, clock_.now());
-    const bool is_answer = answered.cover_due == kNever;
-    if (!is_answer) await_cover(answered.key, {origin, result, answered.cover_due});
+    Write& answered = write->second;
+    answered.entry.note_answer(answered.started_at, clock_.now());
+    std::vector<uint64_t> peers = answered.entry.running_peers();
+    const bool is_answer = !answered.needs_cover && peers.empty();
+    if (answered.needs_cover) {
+      await_cover({origin, result, answered.answer_due, answered.entry.key()});
+    } else if (!is_answer) {
+      await_peers({origin, result, answered.answer_due, std::nullopt, std::move(peers)});
+    }
     note_end(origin, result.ok());
     return is_answer;
   }
@@ -375,16 +390,18 @@ void Sequencer::note_end(const Origin& origin, bool has_covered) {
   if (found == writes_.end()) return;
   Write ended = std::move(found->second);
   writes_.erase(found);
-  const auto queue = queues_.find(ended.key);
-  queue->second.erase(ended.member);
-  if (queue->second.is_empty()) queues_.erase(queue);
-  for (Answer& answer : ended.covered_answers) {
-    if (has_covered) {
+  queues_.erase(ended.entry);
+  for (Answer& answer : ended.held_answers) {
+    if (!answer.key) {
+      await_peers(std::move(answer));
+    } else if (has_covered) {
       refuse_(answer.origin, std::move(answer.result));
     } else {
-      await_cover(ended.key, std::move(answer));
+      await_cover(std::move(answer));
     }
   }
+  // A peer joins only those that have started.
+  std::ranges::sort(ended.followers, {}, [](const Waiting& each) { return each.origin.number; });
   std::vector<uint64_t> started;
   for (Waiting& waiting : ended.followers) {
     const Timeout left = time_left(waiting);
@@ -398,10 +415,10 @@ void Sequencer::note_end(const Origin& origin, bool has_covered) {
 
 void Sequencer::note_departure(Caller& caller, Departure departure) {
   if (!caller.presence.note_departure(clock_.now(), departure)) return;
-  for (const auto& [number, write] : writes_) {
-    if (write.member.connection != caller.connection) continue;
+  for (auto& [number, write] : writes_) {
+    if (write.entry.member().connection != caller.connection) continue;
     *write.has_departed = true;
-    queues_.at(write.key).note_blocking(number);
+    write.entry.note_blocking();
   }
 }
 
