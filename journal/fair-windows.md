@@ -69,4 +69,10 @@ So moves must relieve an opening there. Mirrors of only the hottest leaf might d
 A leaf of the top branch that brought sixteen new routes dropped the flat index, which came back only after 10,000 lookups. On the fleet, finding a route took 1.2 of a client's 7 µs, mostly in the ordered map.
 A leaf's routes are now spliced into the index at once, and a leaf that is known already needs no search for each route.
 
-ROUTES
+These are three alternate runs of `routing_bench`, with 21,000 routes, on a busy machine.
+
+| | Before | After |
+|---|---|---|
+| ns for a lookup, with a changed leaf after every 2,048 | 178, 195, 150 | 103, 103, 90 |
+| After every 16,384 | 291, 171, 140 | 49, 65, 60 |
+| ms for a new client to learn all routes, with 400 lookups after each leaf | 11.1, 13.4, 8.0 | 13.5, 14.7, 13.9 |
