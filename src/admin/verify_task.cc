@@ -1,4 +1,4 @@
-// `roamtree verify`. The homes check the tree a stretch at a time. Then each group logs an audit,
+// `roamtree verify`. The homes check the tree (admin/tree_check.h). Then each group logs an audit,
 // at which every replica takes a digest of its state: at one index of one log, they must agree.
 // Then every replica reads its store (admin/store_check.h). The command succeeds only if each group
 // had all its replicas sound (base/soundness.h), so that an operator may rely on it.
@@ -13,6 +13,7 @@
 #include "admin/ownership_check.h"
 #include "admin/store_check.h"
 #include "admin/task.h"
+#include "admin/tree_check.h"
 #include "base/bound.h"
 #include "base/keys.h"
 #include "client/engine.h"
@@ -29,7 +30,9 @@ constexpr int kWaitsForACopyInTimeout = 2;
 class VerifyTask final : public AdminTask {
  public:
   VerifyTask(const Context& context, client::Engine& engine, Admin::Progress progress)
-      : AdminTask(context), engine_(engine), progress_(std::move(progress)) {}
+      : AdminTask(context),
+        progress_(std::move(progress)),
+        tree_(engine, [this] { note_tree_progress(); }) {}
 
   void surveyed(const ClusterStatus& status) override;
   void ask() override;
@@ -45,8 +48,7 @@ class VerifyTask final : public AdminTask {
   };
 
   bool should_ignore(const ClusterStatus& status);
-  void inspect_from(const std::string& key);
-  void inspected(const std::string& from, const pb::Inspection& inspection);
+  void note_tree_progress();
   void begin_audits();
   void finish_if_done();
   void ask_replicas(GroupId group, Audit& audit);
@@ -55,16 +57,12 @@ class VerifyTask final : public AdminTask {
   std::string findings() const;
   void report(const std::string& line);
 
-  client::Engine& engine_;
   const Admin::Progress progress_;
+  TreeCheck tree_;
   // Each group's members that are up and have a whole copy, as of the last survey.
   std::map<GroupId, std::vector<std::string>> replicas_;
   size_t servers_down_ = 0;
   size_t incomplete_replicas_ = 0;
-  uint64_t rows_ = 0;
-  uint64_t leaves_ = 0;
-  uint64_t leaf_bytes_ = 0;
-  bool tree_checked_ = false;
   std::map<GroupId, Audit> audits_;
   std::set<GroupId> audited_;
   // A group is audited again whenever a member has missed a survey, which may never stop happening.
@@ -91,7 +89,7 @@ bool VerifyTask::should_ignore(const ClusterStatus& status) {
     return !server.up && !context_.transport.is_down(id) &&
            context_.transport.silence_of(id) < context_.settings.answer_timeout;
   };
-  if (!tree_checked_ || std::ranges::none_of(status.servers, is_busy)) {
+  if (!tree_.is_done() || std::ranges::none_of(status.servers, is_busy)) {
     crowded_out_since_ = kNever;
     return false;
   }
@@ -103,7 +101,7 @@ bool VerifyTask::should_ignore(const ClusterStatus& status) {
 void VerifyTask::surveyed(const ClusterStatus& status) {
   awaits_survey_ = should_ignore(status);
   if (awaits_survey_) return;
-  if (replicas_.empty()) inspect_from("");
+  if (replicas_.empty()) tree_.begin();
   std::set<std::string> down;
   for (const ClusterStatus::Server& server : status.servers) {
     if (!server.up) down.insert(server.address);
@@ -145,31 +143,14 @@ void VerifyTask::surveyed(const ClusterStatus& status) {
   }
   std::erase_if(replicas_, is_retired);
   std::erase_if(audits_, is_retired);
-  if (tree_checked_) return begin_audits();
+  if (tree_.is_done()) return begin_audits();
   finish_if_done();
 }
 
-void VerifyTask::inspect_from(const std::string& key) {
-  engine_.inspect(key, {}, [this, key](const Result& result, const pb::Inspection& inspection) {
-    if (result.outcome == Outcome::kDone) return inspected(key, inspection);
-    finish(Outcome::kRefused, fmt::format("The tree could not be checked from \"{}\" on. {}",
-                                          escape(key), result.message));
-  });
-}
-
-void VerifyTask::inspected(const std::string& from, const pb::Inspection& inspection) {
-  if (!inspection.problem().empty() || !is_below(from, inspection.next())) {
-    return finish(Outcome::kNo, fmt::format("The tree is broken after \"{}\": {}", escape(from),
-                                            inspection.problem().empty() ? "its keys go backwards."
-                                                                         : inspection.problem()));
-  }
-  rows_ += inspection.rows();
-  leaves_ += inspection.leaves();
-  leaf_bytes_ += inspection.leaf_bytes();
-  report(fmt::format("Checked {} keys in {} leaves", rows_, leaves_));
-  if (!inspection.next().empty()) return inspect_from(inspection.next());
-  tree_checked_ = true;
-  begin_audits();
+void VerifyTask::note_tree_progress() {
+  if (const auto& failure = tree_.failure()) return finish(failure->outcome, failure->message);
+  report(fmt::format("Checked {} keys in {} leaves", tree_.totals().rows, tree_.totals().leaves));
+  if (tree_.is_done()) begin_audits();
 }
 
 void VerifyTask::begin_audits() {
@@ -196,7 +177,7 @@ void VerifyTask::finish_if_done() {
                                             "Run `roamtree rescue` to give each key one owner.",
                                             disputes));
   }
-  if (!tree_checked_ || !audits_.empty() || !stores_.is_done() || awaits_survey_) return;
+  if (!tree_.is_done() || !audits_.empty() || !stores_.is_done() || awaits_survey_) return;
   if (partly_audited_.empty()) return finish(Outcome::kDone, findings());
   // A server may miss one survey, and a copy may end in a moment. But either may take hours.
   const int waits = servers_down_ != 0 ? kWaitsForAServerInTimeout : kWaitsForACopyInTimeout;
@@ -206,10 +187,11 @@ void VerifyTask::finish_if_done() {
 }
 
 std::string VerifyTask::findings() const {
+  const auto [rows, leaves, leaf_bytes] = tree_.totals();
   std::string message = fmt::format(
       "The tree is sound: {} keys in {} leaves of {} bytes on average. "
       "The replicas of all {} groups agree.",
-      rows_, leaves_, leaf_bytes_ / std::max<uint64_t>(leaves_, 1), audited_.size());
+      rows, leaves, leaf_bytes / std::max<uint64_t>(leaves, 1), audited_.size());
   if (servers_down_ != 0) {
     message += fmt::format(" Servers that are down, and were left out: {}.", servers_down_);
   }
@@ -247,6 +229,7 @@ void VerifyTask::ask_replicas(GroupId group, Audit& audit) {
 
 void VerifyTask::receive(PeerId from, const pb::ControlMessage& message) {
   if (message.has_rescue_answer()) {
+    tree_.add_branches(from, message.rescue_answer());
     ownership_.receive(message.rescue_answer());
     return finish_if_done();
   }
@@ -298,7 +281,7 @@ void VerifyTask::report(const std::string& line) {
 
 AdminResult VerifyTask::give_up() const {
   if (replicas_.empty()) return AdminTask::give_up();
-  if (!tree_checked_) {
+  if (!tree_.is_done()) {
     return {Outcome::kRefused, "Part of the tree has no home that answers; see `roamtree status`."};
   }
   if (audits_.empty() && !stores_.is_done()) {

@@ -1,5 +1,7 @@
 #include "store/pages/item.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -68,6 +70,24 @@ void visit_items(std::string_view pages, uint64_t offset, std::optional<Stamp> s
 bool read_item(const File& file, const Ref& ref, NodeId node, std::string& bytes) {
   return file.read(ref.place.offset() + kItemHeaderBytes, ref.place.size(), bytes).ok() &&
          checksum(bytes, raw(node)) == ref.checksum;
+}
+
+void request_items(const File& file, std::span<const Ref> refs) {
+  for (size_t i = 0; i < refs.size();) {
+    if (refs[i].is_null()) {
+      i++;
+      continue;
+    }
+    const uint64_t begin = refs[i].place.offset();
+    uint64_t end = begin;
+    for (; i < refs.size(); i++) {
+      const Place place = refs[i].place;
+      if (place.offset() < begin || place.offset() > end + kPageBytes) break;
+      end = std::max(end, place.offset() + padded_bytes(place.size()));
+    }
+    ::posix_fadvise(file.descriptor(), static_cast<off_t>(begin), static_cast<off_t>(end - begin),
+                    POSIX_FADV_WILLNEED);
+  }
 }
 
 PageBuffer::PageBuffer(size_t bytes)

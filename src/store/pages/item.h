@@ -113,6 +113,10 @@ void visit_items(std::string_view pages, uint64_t offset, std::optional<Stamp> s
 // unless it is a node.
 bool read_item(const File& file, const Ref& ref, NodeId node, std::string& bytes);
 
+// Asks the disk for all these items at once, and for neighbours in one piece, so that reading them
+// in turn waits only once. It skips null references.
+void request_items(const File& file, std::span<const Ref> refs);
+
 // Memory for whole pages, aligned as O_DIRECT needs.
 class PageBuffer {
  public:

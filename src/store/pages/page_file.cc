@@ -94,17 +94,21 @@ Result<std::vector<tree::NodeRef>> PageFile::read(std::span<const NodeId> ids) {
 
 bool PageFile::try_to_read(const Version& version, std::span<const NodeId> ids,
                            std::vector<tree::NodeRef>& nodes) const {
-  nodes.assign(ids.size(), {});
+  std::vector<Ref> refs(ids.size());
   NodeTable::Entries scratch;
-  std::string bytes;
   for (size_t i = 0; i < ids.size(); i++) {
     const NodeTable::Block* block = version.table.block_from(ids[i]);
     if (block == nullptr) continue;
     const NodeTable::Entries* entries = block->load(file_, scratch);
     if (entries == nullptr) return false;
-    const Ref ref = block->find(*entries, ids[i]);
-    if (ref.is_null()) continue;
-    if (read_item(file_, ref, ids[i], bytes)) nodes[i] = tree::Node::parse(bytes);
+    refs[i] = block->find(*entries, ids[i]);
+  }
+  if (refs.size() > 1) request_items(file_, refs);
+  nodes.assign(ids.size(), {});
+  std::string bytes;
+  for (size_t i = 0; i < ids.size(); i++) {
+    if (refs[i].is_null()) continue;
+    if (read_item(file_, refs[i], ids[i], bytes)) nodes[i] = tree::Node::parse(bytes);
     if (!nodes[i]) return false;
   }
   return true;

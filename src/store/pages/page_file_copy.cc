@@ -1,6 +1,6 @@
 #include "store/pages/page_file_copy.h"
 
-#include <fcntl.h>
+#include <algorithm>
 
 namespace roamtree::store::pages {
 
@@ -34,7 +34,6 @@ Result<NodeId> PageFile::PinnedCopy::next_node(std::string& bytes) {
   return entries_[next_entry_++].id;
 }
 
-// The disk is asked for all of a block's nodes at once, and for neighbours in one piece.
 bool PageFile::PinnedCopy::begin_block() {
   NodeTable::Entries scratch;
   const NodeTable::Entries* entries =
@@ -43,17 +42,9 @@ bool PageFile::PinnedCopy::begin_block() {
   entries_ = *entries;
   next_entry_ = 0;
   next_block_++;
-  for (size_t i = 0; i < entries_.size();) {
-    const uint64_t begin = entries_[i].ref.place.offset();
-    uint64_t end = begin;
-    for (; i < entries_.size(); i++) {
-      const Place place = entries_[i].ref.place;
-      if (place.offset() < begin || place.offset() > end + kPageBytes) break;
-      end = std::max(end, place.offset() + padded_bytes(place.size()));
-    }
-    ::posix_fadvise(file_->file_.descriptor(), static_cast<off_t>(begin),
-                    static_cast<off_t>(end - begin), POSIX_FADV_WILLNEED);
-  }
+  std::vector<Ref> refs(entries_.size());
+  std::ranges::transform(entries_, refs.begin(), &NodeTable::Entry::ref);
+  request_items(file_->file_, refs);
   return true;
 }
 
