@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(roamtree VERSION 0.10.0 LANGUAGES CXX
+project(roamtree VERSION 0.11.0 LANGUAGES CXX
         DESCRIPTION "A distributed B-tree whose operations fetch nodes or ship themselves")
 
 include(CMakeDependentOption)
