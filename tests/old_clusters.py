@@ -21,8 +21,9 @@ from fleet import Fleet
 from harness import DONE, NO, PATIENTLY, ROAMTREE, lines, request_id, wait_until
 
 FOLDER = Path(__file__).parent / "old_data"
-# The last commit of each feature level, from 0.
-COMMITS = ["72a7bf6", "efa073e", "2d7bd97", "63f39dd", "44c0591", "2ac5234", "2c94c12", "9b24df9"]
+# The last commit of each feature level from 0 to 7, and of level 9.
+COMMITS = ["72a7bf6", "efa073e", "2d7bd97", "63f39dd", "44c0591", "2ac5234", "2c94c12", "9b24df9",
+           "0addb55"]
 # A data directory names its server's address, so the ports are fixed, below those of other tests.
 FIRST_PORT = 19400
 PORTS_OF_EACH = 8
