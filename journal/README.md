@@ -29,6 +29,7 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [lost-majority](lost-majority.md) | Reviving a group from its last copy |
 | [shared-log](shared-log.md) | One log a server |
 | [page-files](page-files.md) | A plain file of checksummed pages, written in sequence |
+| [ladder-with-page-files](ladder-with-page-files.md) | What is left of the store's cost, and failed calls in an upgrade with kills |
 | [node-store](node-store.md) | LMDB, which page files replace from feature level 10, and surviving a damaged file |
 | [feature-levels](feature-levels.md) | Upgrading one server at a time, when replicas must change what they apply |
 | [flat-calls](flat-calls.md) | Calls on one key travel in sections, and become objects only where they must |

@@ -61,7 +61,7 @@ In the product: three servers with one core and 50 million keys each, freshly lo
 | MB written a second by all three, when 180,000 are offered | 170; 241; 248 | 235; 370; 357 |
 | GiB on the disk at the end | 5.5 | 6.9 to 7.0 |
 
-The first pair began at 150,000. The page files' program also had the change to evictions that is listed below. **Six servers with relays, the fleet, and a cold page cache were not measured.**
+The first pair began at 150,000. The page files' program also had the change to evictions that is listed below. [Six servers with relays](ladder-with-page-files.md) were measured later. **A cold page cache was not.**
 
 ## What failed, and wrong guesses
 
@@ -81,6 +81,5 @@ Two tests are of the audit before LMDB's commits. In their place, a commit of a 
 - **Bytes.** Differences in runs would write a sixth as much at 50 million keys a server. They are the next step if a disk's throughput is the limit.
 - **The table's share** of a commit grows with the store: a fiftieth of the bytes at 110 MB, a fifth at 1.1 GB, and by calculation two fifths at 5 GB. Keeping a block's few changes in the map until it has several would bound that.
 - **Copies go by node ID,** since a receiver expects that order, with a block's 170 reads asked for at once. A pinned version has all that is needed to send them in the file's order. The receiver would then have to tell a repeated chunk by its number.
-- **`verify`** also walks the tree with one cursor, which now takes most of its time.
 - **LMDB's buffers** still have their part of the memory budget, which a server with only page files could give to its cache.
 - Once the oldest level is 10, a server can convert as it starts. LMDB's commits, their audit, `gentle_sync` and the copies that save nodes aside can then go.

@@ -1,0 +1,87 @@
+# The ladder with page files
+
+**Decision.** The store gets no further redesign. With [page files](page-files.md), checkpoints are 3% of the servers' time under `onsale`, and no other single part of storing is over 4%.
+Three small things were changed: the allocator's settings, `verify`'s walk, and what a restarted server says of itself while it replays its log.
+Six servers bore 760,000 calls a second of `onsale` in two runs of three, and 260,000 of `uniform` in two of three. Release 0.10.0 bore 760,000 and 170,000 in one of three each.
+At 920,000 they serve all, but refuse some calls in episodes of three or four seconds. Those come from reactions to load, and not from the disk.
+LMDB's writer stays, since a server must write files that the release before it can read until the level has risen.
+
+## Where the time goes
+
+The shape of the row `main-job`: six servers with one core and 50 million keys each, 100 clients, TLS, and a round trip of 2 ms. These are single profiles of a crowded machine, in percent of the six cores.
+
+| | `onsale` at 550,000 | `uniform` at 200,000 |
+|---|---|---|
+| Busy | 87 | 75 |
+| Homes' batches, without the kernel's reads | 17 | 12 |
+| Applying, on all three replicas, likewise | 15 | 9 |
+| The kernel's part of cold reads | 3.7 | 8.4 |
+| Sending and receiving; TLS | 8; 7 | 5; 2 |
+| The allocator | 4.8 | 4.5 |
+| The log's syncs, of which a quarter checks its files' names | 4.3 | 2.7 |
+| Relaying | 3.3 | 3.4 |
+| Checkpoints | 2.5 | 7.4 |
+
+Much of a call's cost is paid for each packet, turn and sync, so it falls as the rate rises: under `uniform`, from 29 µs at 150,000 to 16 at 330,000.
+
+## Beside 0.10.0
+
+One quiet machine, taking turns. `onsale` ran for 33 s, with one opening, and `uniform` for 6 s. A rate is *borne* if no call fails and the median is within 50 ms, and each series ended at its first miss.
+The later program was d20ef377, which has the allocator's settings. The host took much of the machine during 0.10.0's second run. **No rate was held for 65 s.**
+
+| Thousands a second | 0.10.0 | Page files |
+|---|---|---|
+| `onsale` at 760 | Median 56 ms; 3.8M failed; **borne** | 39,621 failed; **borne; borne** |
+| µs of the servers for a call, there | 6.8; 7.7; 6.6 | 7.0; 6.2; 6.6 |
+| `onsale` at 920 | 2.0M failed, and 860 served | 7,523 and 27,985 failed, at 5.7 and 5.8 µs |
+| `uniform` at 170 | Median 67 ms; **borne;** 68,098 failed | |
+| `uniform` at 260 | At 215, 70,348 failed | Median 68 ms; **borne; borne** |
+| `uniform` at 330 | | Median 52 ms; 21,457 failed |
+
+Release 0.8.0 [bore](measurements/where-the-time-goes.md) up to 400 and about 100. So `uniform` is at about 2.6 times that, and `onsale` between 1.9 and 2.3 times, where 2.5 was wanted.
+
+**A wrong guess** was that the episodes were checkpoints or the cleaner, since most began 15 to 25 s into a run. One was profiled by the second, at 720,000 on the crowded machine. Checkpoints stayed at 2 to 8% of each core throughout.
+What rose was handshakes, from nothing to 2.4% of all cores, as clients changed their relays; and calls that waited at gates, from 0.1 to 1.7%, beside moves. Every core had been about 90% busy before. What set it off is not known.
+
+## What each change gains
+
+| | Before | After |
+|---|---|---|
+| Slabs of 16 pages for nodes, and a larger cache for each thread: the allocator's share of the busy time under `onsale` | 5.5%; 4.3% | 3.1% |
+| The same under `uniform` | 6.0% | 3.4% |
+| `verify` of 100 million keys on six servers, with a lane for each leader. Single runs, with the files in the page cache | 48.4 s | 9.4 s |
+
+Earlier trials of the allocator showed nothing, since they compared rates that differ by 15% between runs. Shares of a profile show 2%.
+A load of several nodes now also asks the disk for all of them first, so each reading thread has up to 32 reads under way, and not one. **That was not measured,** since the page cache held all the data.
+Those six servers were healthy 5 to 8 s after they had all started, with 12 GB to read from one disk.
+
+## Scattered puts
+
+Three servers with two cores each and one shared disk, 30 million rows of 128 bytes, and one client. These are single runs of 15 to 35 s, one after another, and not of ten minutes.
+
+| Offered | Served | p50, p99 and slowest, in ms |
+|---|---|---|
+| 18,000, twice | All | 5, 29, 72; 4, 15, 47 |
+| 54,000 | All | 8, 314, 481 |
+| 150,000, with at most 50,000 open | 59,000 | 754, 2,155, 2,443 |
+
+No call that was sent failed. Release 0.8.0 served 18,000, and stalled for seconds.
+
+## Failed calls in an upgrade with kills
+
+A run of the conversion with kills had failed 3,334 calls, and left no record. So three servers with 12 million keys went from 0.10.0 to page files under 10,000 calls a second, and were killed nine times, twice during conversions, each time once the cluster was healthy.
+Nothing was lost, but 1,766 calls failed, all within three seconds. The machine was overloaded, so two servers found themselves slow. The third had been running for 0.6 s and had reported no delay, so they handed it all thirteen groups.
+Its log was complete, but it had up to 30 s of that to apply with an empty cache. [Cold keys](cold-keys.md#where-the-time-goes) had suspected this of a successor that is chosen by its log alone.
+
+Such a server now states a delay just short of slow until it has applied what it found in its log. So it is given no group unless the leader is four times slower still, and brings no suspicion on itself.
+A story fails without that. A member that falls behind in applying later on still says nothing of it.
+
+With a kill every second and no wait for health, 27,720 calls failed, and 7,099 when all three were killed at once. No majority is up for part of those runs.
+
+## Left
+
+| | |
+|---|---|
+| Giving the memory of LMDB's buffers to the cache | It would save a twelfth of the cold reads, by calculation, and take as much from the page cache |
+| Overlapping the misses in a page file's table | They are 3% of `uniform`'s time. Under `onsale` a batch has too few cold leaves to overlap |
+| `verify`'s walk in the file's order | The check of each replica's file is in that order. The walk compares leaves with their parents, and so goes by key |
