@@ -48,6 +48,8 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [retry-bounds](retry-bounds.md) | Bounding the results that a group keeps, and whom to refuse |
 | [copied-clients](copied-clients.md) | Clients that are forked, or cloned with their machine |
 | [travelling-operations](travelling-operations.md) | `claim`, `take` and `delete-range` as chains of ordinary writes |
+| [contended-purchases](contended-purchases.md) | Writes across groups wait in the order of their keys, and share their turns at a hot one |
+| [absent-keys](absent-keys.md) | `insert-any`, claims apart, and preparing keys that do not exist |
 | [several-keys-interfaces](several-keys-interfaces.md) | The new operations in the command, C and Python, and what each costs there |
 | [stream-of-changes](stream-of-changes.md) | Readers poll a stream that every replica derives |
 | [backups-of-one-instant](backups-of-one-instant.md) | A backup is sorted patches; the folder, and the standby |
@@ -138,6 +140,7 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [thousand-servers](thousand-servers.md) | What grows with the cluster |
 | [gates](gates.md) | One ordered list of all that a call may wait for at its home |
 | [flat-home](flat-home.md) | A home runs a packet's calls as one batch, and what each step gained |
+| [flat-moves](flat-moves.md) | Calls wait flat for a move, and are forwarded flat after it |
 | [applying-a-batch](applying-a-batch.md) | A replica looks up a batch's writes once, a take erases in place, and why request IDs still make slices small |
 | [scouts](scouts.md) | A scan or a take that meets empty branches has those ahead looked at all at once |
 | [sampled-trace](sampled-trace.md) | A sample of calls is traced through client, relay and home, and no clocks need agree |

@@ -12,6 +12,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <array>
 #include <deque>
 #include <functional>
 #include <map>
@@ -30,6 +31,11 @@ class Resolver {
 
   // Resolves all the intents of one of this group's commits, unless that is under way.
   void commit(const pb::CommitRecord& record);
+  // The record of this joint attempt is not complete until that is called, or else `forget`.
+  void await_members(uint64_t attempt) { incomplete_.insert(attempt); }
+  void forget(uint64_t attempt) { incomplete_.erase(attempt); }
+  // Asks the pin's attempt to give it up, and ends the pin if that has.
+  void ask_to_give_up(const pb::Pin& pin);
   // Tries once to end an intent that will never commit. `keys` are packed steps.
   void abort(uint64_t intent, std::string keys);
   Instant turn(Instant now);
@@ -60,14 +66,15 @@ class Resolver {
   void note_resolved(uint64_t attempt);
   void forget_resolved_commits();
   void resume_commits();
-  void ask_about_old_intents();
-  void ask_about(const pb::Pin& pin, std::string keys);
+  void ask_about_old_intents(Instant now);
+  void ask_about(const pb::Pin& pin, std::string keys, bool is_awaited = false);
 
   Leadership& leadership_;
   Requests& requests_;
 
   // By attempt: the commits that are being resolved, or have been and are yet to be forgotten.
   absl::flat_hash_map<uint64_t, Commit> commits_;
+  absl::flat_hash_set<uint64_t> incomplete_;
   std::vector<uint64_t> resolved_;
   // The intents of this turn's commits, by the group that they are thought to be in and by label.
   std::map<std::pair<GroupId, uint64_t>, std::vector<Remainder>> unsent_;
@@ -78,9 +85,16 @@ class Resolver {
   replica::LogIndex forgotten_at_{};
   // The intents whose outcome is being asked for, or carried out.
   absl::flat_hash_set<uint64_t> asked_;
-  // The pins that had arrived by the last sweep are old at the next.
-  uint64_t swept_arrivals_ = 0;
+  // How many pins had arrived by each of the last sweeps, the latest first. Those that had by the
+  // latest are old. While the sweeps are patient, a revocable one must have by the earliest.
+  std::array<uint64_t, 20> sweeps_{};
+  size_t open_answers_ = 0;
+  Instant patient_until_{};
   Instant next_sweep_ = kNever;
 };
+
+// How to end one of the intents of a commit.
+pb::Resolution resolution_of(const pb::CommitRecord& commit,
+                             const pb::CommitRecord::Intent& intent);
 
 }  // namespace roamtree::home
