@@ -35,6 +35,13 @@ constexpr float kBusyEnoughToQueue = 0.75F;
 // A server counts as saturated for this many ticks more, which bridges the lulls in a surge.
 constexpr size_t kSaturatedTicks = 10;
 
+bool is_replaying(replica::Host& host) {
+  return std::ranges::any_of(host.replicas(), [](const replica::Replica* replica) {
+    return !replica->has_applied_its_past() && !replica->is_held_back() &&
+           replica->applied_index() < replica->commit_index();
+  });
+}
+
 }  // namespace
 
 SlowServerDetector::SlowServerDetector(const ControlSettings& settings, const Clock& clock,
@@ -58,6 +65,7 @@ void SlowServerDetector::tick(Instant due, Instant last_turn, float busy) {
   slow_ticks_ = delay_ >= settings_.slow_delay ? slow_ticks_ + 1 : 0;
   const bool has_news =
       delay_ >= settings_.slow_delay / kSpeedRatio || is_saturated(transport_.self());
+  if (is_replaying(host_)) announce();
   if (ticks_ % kTicksPerReport != 0) return;
   stolen_ = settings_.stolen_share();
   if (has_news) announce();
@@ -129,8 +137,12 @@ Duration SlowServerDetector::measure_wait(Instant due, Instant last_turn, Instan
   return std::max({host_.wait_for_disk(now), sync_time, now - due, remoteness});
 }
 
+// A restarted server has a complete log at once, but could serve nothing before it has applied
+// that. So until then it states the longest delay that brings no lasting suspicion.
 void SlowServerDetector::announce() {
-  const auto delay_ms = static_cast<uint32_t>(std::min<Duration>(delay_, 1h) / 1ms);
+  const Duration least = is_replaying(host_) ? settings_.slow_delay - 1ms : 0ms;
+  const auto delay_ms =
+      static_cast<uint32_t>(std::min<Duration>(std::max(delay_, least), 1h) / 1ms);
   for (const PeerId peer : peers_of(transport_.self(), host_)) {
     pb::Slowness& slowness = *transport_.to(peer).add_control()->mutable_slowness();
     slowness.set_delay_ms(delay_ms);
