@@ -138,9 +138,9 @@ Duration SlowServerDetector::measure_wait(Instant due, Instant last_turn, Instan
 }
 
 // A restarted server has a complete log at once, but could serve nothing before it has applied
-// that. So until then it states the longest delay that brings no lasting suspicion.
+// that. So until then it states a delay that only a stuck leader would prefer to its own.
 void SlowServerDetector::announce() {
-  const Duration least = is_replaying(host_) ? settings_.slow_delay - 1ms : 0ms;
+  const Duration least = is_replaying(host_) ? kStuckDelay / kSpeedRatio : 0ns;
   const auto delay_ms =
       static_cast<uint32_t>(std::min<Duration>(std::max(delay_, least), 1h) / 1ms);
   for (const PeerId peer : peers_of(transport_.self(), host_)) {
