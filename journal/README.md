@@ -56,6 +56,9 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [restore-jobs](restore-jobs.md) | Every restore is a recorded, fenced job |
 | [gateway](gateway.md) | The Redis protocol: order in a pipeline, "unknown", and cursors |
 | [rounds-on-a-hot-key](rounds-on-a-hot-key.md) | Which of a gateway's writes to one key keep their order, so that it has no queue |
+| [gateway-transactions](gateway-transactions.md) | `MULTI`, `WATCH` and scripts as optimistic commits |
+| [pipelines-as-batches](pipelines-as-batches.md) | A pipeline's commands as the steps of one `atomic` |
+| [lua-scripts](lua-scripts.md) | A new, bounded interpreter for each run |
 | [scan-cursors](scan-cursors.md) | Why a cursor is a random number that one gateway remembers |
 | [expiry](expiry.md) | Holds that end: who erases them, by which clock, and how fast |
 | [sweeping](sweeping.md) | Clearing a backlog of ended holds in spare time |
@@ -122,7 +125,10 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [event-loop](event-loop.md) | epoll against Asio and io_uring |
 | [signal](signal.md) | The one measure of load, and the price of a process's time |
 | [openings](openings.md) | Where the time of an opening goes, and what shortens it |
+| [moving-heat](moving-heat.md) | An appended tail is told from a hot range, even behind a long backlog |
+| [a-lost-zone](a-lost-zone.md) | Where a lost zone's leaders and relays go, and how soon |
 | [cold-start](cold-start.md) | Where a cold start's time goes, relays that went on leading, and a crowd that was not counted |
+| [full-relays](full-relays.md) | A client leaves a full relay by itself, and never follows a move to a silent one |
 | [busy-clients-go-direct](busy-clients-go-direct.md) | A client that fills its own packets goes past the relays |
 | [whole-queues](whole-queues.md) | A boundary inside a queue costs every `take` a visit, and the plan now counts that |
 | [small-clusters-spread](small-clusters-spread.md) | What limits six servers: leaders are gathered only where that saves many links |

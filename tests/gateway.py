@@ -41,12 +41,21 @@ class Wire:
         self.send(*commands)
         return [self.read() for _ in commands]
 
+    def insist(self, command, times):
+        """The replies to a pipeline of one command. A stall of a second gets the waiting writes to a
+        busy key refused, and those are sent again."""
+        replies = []
+        while len(replies) < times:
+            replies += [reply for reply in self.pipeline(*[command] * (times - len(replies)))
+                        if not (isinstance(reply, Error) and reply.code == "REFUSED")]
+        return replies
+
     def read(self):
         line = self.replies.readline()
         if not line:
             raise ConnectionAbortedError
         mark, rest = line[:1], line[1:-2].decode()
-        if mark == b"_" or rest == "-1" and mark == b"$":
+        if mark == b"_" or rest == "-1" and mark in b"$*":
             return None
         if mark == b"$":
             return self.replies.read(int(rest) + 2)[:-2].decode("latin-1")
