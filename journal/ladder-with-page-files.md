@@ -74,7 +74,8 @@ Nothing was lost, but 1,766 calls failed, all within three seconds. The machine 
 Its log was complete, but it had up to 30 s of that to apply with an empty cache. [Cold keys](cold-keys.md#where-the-time-goes) had suspected this of a successor that is chosen by its log alone.
 
 Such a server now states a delay of 750 ms until it has applied what it found in its log, so only a leader that is stuck hands it a group. Like any server that was slow, it then relieves no slow one for a minute.
-Stating 19 ms avoided that suspicion, but leaders that waited 80 ms still handed over, and a call of the new story took 1.2 s, as without the change. A member that falls behind in applying later on still says nothing of it.
+Stating 19 ms avoided that suspicion, but leaders that waited 80 ms still handed over, and a call of the new story took 1.2 s, as without the change.
+The same run then failed no call, and its slowest took 0.6 s. That is one run, on a machine whose load varies. A member that falls behind in applying later on still says nothing of it.
 
 With a kill every second and no wait for health, 27,720 calls failed, and 7,099 when all three were killed at once. No majority is up for part of those runs.
 
