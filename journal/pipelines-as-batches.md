@@ -2,8 +2,8 @@
 
 **Decision.** Consecutive commands of a pipeline become the steps of one `atomic`, and each gets its own result from that.
 If a step fails, the commands before it are run, and the rest wait again. A batch stops short of a second write to one key,
-and of a key that another batch of the gateway contends for. A batch of reads is [not logged](#reads-that-are-not-logged), but ordered by its leaves' stamps.
-A pipeline of `SET`s is about 30 times as fast as before. **The aim of a third of Redis's rate is not shown:** `SET` had a fifth to a third, and `GET` a twentieth to an eighth while it was logged. Stamps have not been measured.
+and of a key for which another connection's write waits. A batch of reads is [not logged](#reads-that-are-not-logged), but ordered by its leaves' stamps.
+Pipelines of 100 `GET`s reach a third of the rate of a Redis that syncs, or more. **For `SET` that holds only from many connections that seldom share a key, and not in every run** ([figures](#figures)).
 
 ## The problem
 
@@ -21,7 +21,27 @@ By default a connection ran one command at a time, so a pipeline gained nothing,
 
 ## Figures
 
-These are from before stamps. Thousands of commands a second, from `redis-benchmark -P 100 -t set,get -r KEYS`: the least and the most of three alternating runs.
+Thousands of commands a second from `scripts/compare-gateway`: the least and the most of three alternating rounds. Three servers, the gateway, Redis 7.0 with `appendfsync always` and the client shared ten cores, and the disk of a busy machine.
+The gateway's single writes did not yet travel flat. Each case began with a new cluster, which spread its keys over twelve groups during the first round, so that round is the fastest for `SET`.
+
+| Connections | Pipeline | Value | Keys | | 0.8.0 | Now | Redis | Share of Redis, by round |
+|---|---|---|---|---|---|---|---|---|
+| 50 | 100 | 16 B | 1,000,000 | `SET` | 19–22 | 142–235 | 395–492 | 0.60, 0.33, 0.29 |
+| | | | | `GET` | 41–42 | 627–723 | 685–797 | 0.92, 0.90, 0.91 |
+| 1 | 100 | 16 B | 1,000,000 | `SET` | 1.4–1.8 | 35–54 | 163–187 | 0.33, 0.20, 0.21 |
+| | | | | `GET` | 4.4–4.5 | 188–206 | 506–587 | 0.32, 0.36, 0.41 |
+| 50 | 100 | 16 B | 5,000 | `SET` | 19 | 65–102 | 662–702 | 0.15, 0.10, 0.10 |
+| | | | | `GET` | 40–41 | 749–887 | 1,731–2,520 | 0.43, 0.42, 0.35 |
+| 50 | 100 | 4,096 B | 100,000 | `SET` | 8.6–11 | 22–28 | 43–51 | 0.51, 0.56, 0.55 |
+| | | | | `GET` | 36–38 | 102–143 | 254–312 | 0.38, 0.37, 0.56 |
+| 50 | 1 | 16 B | 1,000,000 | `SET` | 20–25 | 19–25 | 43–59 | 0.60, 0.37, 0.34 |
+| | | | | `GET` | 32–40 | 36–40 | 47–77 | 0.64, 0.76, 0.51 |
+| 50 | 1 | 4,096 B | 100,000 | `SET` | 12–13 | 9.0–13 | 20–23 | 0.38, 0.58, 0.56 |
+| | | | | `GET` | 37–38 | 38–39 | 62–70 | 0.62, 0.55, 0.55 |
+
+### Before stamps
+
+These are from `redis-benchmark -P 100 -t set,get -r KEYS`, in the same units.
 Three servers, the gateways, Redis 7.0 with `appendfsync always` and the client shared eight cores of a machine that was otherwise busy.
 
 | Keys | Connections | | 0.8.0 | Batches | `--overlap all` | Redis |
@@ -51,9 +71,30 @@ That takes one round of flat lookups on leaves that it knows, and two on others.
 
 Two states could share a stamp. With 100,000 known, that is under one lookup in 10¹⁴, and does harm only if a writer also races with that very batch.
 
+## Pipelines that overlap
+
+The worst case was 50 connections that write 5,000 keys. Any two batches of 100 then share a key six times in seven, so they ran in single file. Each row adds one change, in thousands of `SET`s a second, from three alternating runs against one cluster.
+
+| Change | Rate |
+|---|---|
+| A batch waits whole, or runs only its first part if a key is crowded | 43–49 |
+| It stops short of the first key for which a write waits | 49 |
+| A reservation counts keys, and not calls. After a batch it had always lasted its whole 80 ms | 50–56 |
+| A batch makes no reservation, since one acknowledgement serves all of it | 56–65 |
+| Replies that a command follows leave in two packets. Linux acknowledges the second short packet as soon as it is read, and puts a single one off for 40 ms | 78–85 |
+
+**A wrong guess:** that the first change would give four times the rate. It did put about 600 keys in flight. But the rest of a batch that is cut must wait for [an acknowledgement](../src/gateway/presence.h), and that wait took the gain.
+On a new cluster for each, it alone gave 33 and 47 against 26 and 31, and with 100,000 keys 65 and 102 against 59 and 74.
+
+Prefetching the table of key uses, which was a tenth of the gateway's profile for `GET`, changed its CPU time by less than the noise: 1.2 to 1.8 s against 1.4 to 1.9 s for 700,000.
+
 ## What stands in the way
 
 A batch of writes across groups is two synced writes in turn and a third behind them, against Redis's one. An order across groups that survives a refusal seems to need those two.
+Over twelve groups it is 23 logged writes on three replicas each, and the servers' three loops had over two thirds of the profile.
+
+Writes to one key cannot share a batch, since a watch would miss all but the last. So 50 pipelines that all write one key made 5,300 a second before the changes above, against Redis's 594,000.
+If an `atomic` showed a watch each of its writes, those could share a commit, and so could the waiting batches of different connections. Pins would have to keep a list of changes. That was not built.
 
 ## Costs
 
