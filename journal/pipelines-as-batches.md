@@ -96,6 +96,11 @@ Over twelve groups it is 23 logged writes on three replicas each, and the server
 Writes to one key cannot share a batch, since a watch would miss all but the last. So 50 pipelines that all write one key made 5,300 a second before the changes above, against Redis's 594,000.
 If an `atomic` showed a watch each of its writes, those could share a commit, and so could the waiting batches of different connections. Pins would have to keep a list of changes. That was not built.
 
+## A fault that the fuzzer found
+
+A command that [fails by closing](../docs/gateway.md#phpredis) gets no reply. If a batch of reads had begun behind it, the refusal of that batch's later parts was put off until it ended, and was then sent: phpredis would have taken it for the failed command's reply.
+The CI's short run missed it, and one of a minute found it. Now no reply leaves a pipeline that discards them (`NorDoesABatchBehindItLetARefusalPassForItsReply`).
+
 ## Costs
 
 - A batch is served only if all its keys are, and all its writes are in doubt together.

@@ -245,6 +245,14 @@ TEST_F(ConversationTest, NoWriteJoinsABatchBehindACommandThatFailsByClosing) {
   EXPECT_TRUE(conversation.is_broken_off());
 }
 
+TEST_F(ConversationTest, NorDoesABatchBehindItLetARefusalPassForItsReply) {
+  send("KEYS *\nGET a\nGET b\n");
+  EXPECT_EQ(parts, 2);
+  answer("a");
+  EXPECT_EQ(replies(), "");
+  EXPECT_TRUE(conversation.is_over());
+}
+
 TEST_F(ConversationTest, AWatchOfARangeOverlapsNothing) {
   send("RT.OVERLAP all\nRT.WATCH a b\nRT.WATCH c d\n");
   EXPECT_EQ(calls.size(), 1);

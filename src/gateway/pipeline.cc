@@ -298,7 +298,7 @@ bool Pipeline::take_replies(std::string& output) {
       refuse_waiting("an earlier command has failed");
       discard_replies();
     }
-    output += entry.job.reply;
+    if (!discards_replies_) output += entry.job.reply;
     last_reply_bytes_ = entry.job.reply.size();
     bytes_ -= entry.bytes;
     rows_ -= entry.rows;
