@@ -55,7 +55,7 @@ TEST_P(IdGenerationsTest, ASliceTakesItsRecordsFromAllGenerations) {
   constexpr uint64_t kPages = 8;
   EXPECT_FALSE(source->request_id_table().fits(source.nodes(), {}, kPages).value_or(true));
   const KeyRange range =
-      measure_slice(*source.operator->(), source.nodes(), {"seat 20", ""}, kPages, kPages)
+      measure_slice(*source.operator->(), source.nodes(), {"seat 20", ""}, kPages)
           .value_or(KeyRange{});
   ASSERT_TRUE(source.seal(range, kTarget, kPages));
   source.apply(target.adopt(source.offer(kTarget)));

@@ -16,11 +16,10 @@ constexpr size_t kMaxSliceBytes = kMaxPacketBytes - (64 << 10);
 }  // namespace
 
 std::optional<KeyRange> measure_slice(const Group& group, tree::NodeSource& nodes,
-                                      const KeyRange& range, uint64_t pages,
-                                      uint64_t record_pages) {
+                                      const KeyRange& range, uint64_t pages) {
   const OwnedBranch& owned = *group.owned_branches().find(Position{range.low});
   const auto by_rows = tree::key_pages_away(nodes, owned.branch, Position{range.low}, pages);
-  const auto by_records = group.retry_records().end_of_slice(nodes, range.low, record_pages);
+  const auto by_records = group.retry_records().end_of_slice(nodes, range.low, pages);
   if (!by_rows || !by_records) return std::nullopt;
   return KeyRange{range.low,
                   std::string(lower_high(range.high, lower_high(*by_rows, *by_records)))};

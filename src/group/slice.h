@@ -10,11 +10,10 @@
 
 namespace roamtree::group {
 
-// The start of `range`, up to about `pages` pages of rows, and as much of the request ID table as
-// goes with `record_pages` pages of rows. The result is empty (low == high, and not "") if the
-// first key's retry records alone are too large.
+// The start of `range`, up to about `pages` pages of rows and as many of the request ID table. The
+// result is empty (low == high, and not "") if the first key's retry records alone are too large.
 std::optional<KeyRange> measure_slice(const Group& group, tree::NodeSource& nodes,
-                                      const KeyRange& range, uint64_t pages, uint64_t record_pages);
+                                      const KeyRange& range, uint64_t pages);
 
 struct PackedSlice {
   pb::Slice slice;
