@@ -4,7 +4,7 @@
 If its key has left, or its group has another leader, it is [forwarded](../src/home/forwarder.h) flat, and the right home answers by way of the caller's relay. That needs feature level 10.
 One such call for each sender, owner and 50 ms is still inflated, and its reply corrects the route. A refusal for overload is flat too.
 A surge's hottest slices are offered first, 1 MiB in a turn, and every slice of a hot range is announced to the relays.
-On one machine the slowest call of three openings took 268, 1,041 and 310 ms, where it took 451, 527 and 1,385. **The machine was too crowded for that to show a gain.** Calls cost the servers 5% less in those runs, and the clients 12%.
+With holds and request IDs, the slowest call of four openings took 302 to 355 ms, where it took 1,276 to 1,551. Without them it took 657 to 1,340, against 857 to 1,887.
 
 ## The problem
 
@@ -16,13 +16,16 @@ Writes that were logged behind a seal had no effect, and were inflated after thr
 
 ## Measured
 
-Six servers on a core each, two relays, a gap of 8 ms, 24 clients and 4 million keys in memory. Each run is 12 s of `drop` at 750,000 a second, with three openings. The builds took turns, while other cores were compiling. No call failed.
+Fourteen servers on a core each, four relays, a gap of 8 ms, a round trip of 2 ms, 64 clients and 8 million keys, on an otherwise idle machine. The builds, c8e37079 and 0419cd3f, took turns.
+The second also had the larger slices that are [described below](#what-stands-in-the-way). No answer was wrong. Each cell lists its three runs, in ms.
 
-| | Lookups' p99, ms | The slowest call in an opening | Servers' µs a call | Clients' |
+| | p99 before | After | The slowest call before | After |
 |---|---|---|---|---|
-| Before | 88, 534, 846 | 451, 527, 1,385 | 6.5, 6.4, 6.9 | 4.4, 4.6, 4.9 |
-| After | 49, 364, 60 | 268, 1,041, 310 | 6.0, 6.6, 6.1 | 4.0, 4.5, 3.8 |
+| `drop` at 1.7M a second, with four openings | 1,318, 611, 275 | 468, 251, 291 | 1,887, 1,554, 857 | 1,340, 657, 809 |
+| The same at 1.1M, with holds and IDs | 797, 648, 708 | **75, 102, 113** | 1,551, 1,276, 1,417 | **302, 354, 355** |
+| `onsale` with holds and IDs, stepping from 400,000 to 1.2M | Timed out, 78, 66 | 69, 68, 53 | 875,000 calls failed, 132, 99 | 196, 171, 97 |
 
+No other call failed. Six servers on a crowded machine, without the larger slices, had slowest calls of 268, 1,041 and 310 ms in `drop` at 750,000, against 451, 527 and 1,385.
 The order of the offers was not measured apart. In a story, 120 calls meet one seal, and one of them is inflated where all were.
 
 ## The options
@@ -44,11 +47,11 @@ With one queue for all moves, each of a surge's 32 adoptions would have run ever
 
 ## What stands in the way
 
-**Ranges with many request IDs still move in crumbs.** We thought again about the cures, and built none.
+**Ranges with many request IDs still move in crumbs.** We thought again about the cures, and kept none.
 
 | Option | Why not |
 |---|---|
-| Slices of 3 MiB | With one target it saves two round trips in three. But a surge has up to 32, and is bound by the bytes that its source packs. The last slice would stay sealed three times as long |
+| Slices with up to 3 MiB of records while few are moving (commit 0419cd3f) | It was expected to save two round trips in three, and **gained nothing that showed.** On six crowded servers the slowest call of `drop` with IDs took 127, 137 and 104 ms, against 133, 115 and 127 without it. After a step in the rate it took 1,247, 1,432 and 935, against 645, 1,353 and 133. The ranges had been hot for only nine seconds, so it may still pay after minutes |
 | Old records follow in the background, while their dates are barred at the target | The bars exist, so a failure would only turn a retry's answer into *unknown*. But a write whose ID was made a few seconds earlier would wait for the whole copy, and the keys could not move on meanwhile. An opening's records are all new, so it would gain nothing |
 | [Closed generations stay behind](applying-a-batch.md#request-ids-and-slices) | It is still the only whole cure, and needs a model of its part in rescues and retirements first |
 

@@ -58,8 +58,9 @@ class Forger {
                            .has_session = input_.ConsumeIntegralInRange<uint8_t>(0, 1),
                            .session = number(),
                            .acknowledged = number()};
-    header.way = static_cast<net::CallHeader::Way>(input_.ConsumeIntegralInRange(0, 2));
+    header.way = static_cast<net::CallHeader::Way>(input_.ConsumeIntegralInRange(0, 3));
     if (header.way != net::CallHeader::Way::kDirect) header.peer = PeerId{number()};
+    if (header.way == net::CallHeader::Way::kForwarded) header.relay = PeerId{number()};
     if (rarely()) header.policy = static_cast<uint8_t>(number());
     if (rarely()) header.age_ms = static_cast<uint16_t>(number());
     std::string calls;

@@ -111,6 +111,40 @@ TEST(FlatHome, GivesUpAHoldThatWaitsForAMajorityWhichHasGone) {
   expect_all_to_be_well(cluster);
 }
 
+// Begins a lookup of each of so many seats at once, and waits until all have succeeded.
+void read_together(int seats, SimulatedClient& client, Cluster& cluster) {
+  int found = 0;
+  for (int number = 0; number < seats; number++) {
+    client.begin({.key = seat(number)},
+                 [&](const check::Call& call) { found += call.result.ok() ? 1 : 0; });
+  }
+  ASSERT_TRUE(cluster.wait_until([&] { return found == seats; }));
+}
+
+TEST(FlatHome, ThatNoLongerLeadsForwardsAllCallsButOneWhichNamesTheLeader) {
+  constexpr int kSeats = 12;
+  Cluster cluster(unmoved());
+  found_on_a_quick_network(cluster);
+  SimulatedClient& alice = cluster.add_client(Policy::kRoute);
+  load_seats(kSeats, alice);
+  cluster.wait(1s);
+  read_together(kSeats, alice, cluster);
+  const GroupId group = cluster.owner_of("seat");
+  SimulatedServer& home = cluster.leader_of(group);
+  SimulatedServer& next = *std::ranges::find_if(
+      cluster.servers(), [&](const SimulatedServer& server) { return &server != &home; });
+  ASSERT_TRUE(home.process().replicas().find(group)->transfer_leadership(next.id()));
+  ASSERT_TRUE(cluster.wait_until(
+      [&] { return home.process().replicas().find(group)->leader() == next.id(); }));
+
+  const Reached forwarded("home: a flat call was forwarded to its leader");
+  read_together(kSeats, alice, cluster);
+  EXPECT_EQ(forwarded.times(), kSeats - 1);
+  read_together(kSeats, alice, cluster);
+  EXPECT_EQ(forwarded.times(), kSeats - 1);
+  expect_all_to_be_well(cluster);
+}
+
 // The parameter says whether the calls come through a relay.
 class FlatMove : public ::testing::TestWithParam<bool> {
  protected:
