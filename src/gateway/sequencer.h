@@ -16,6 +16,8 @@
 //     the order in which they came.
 //  6. A scan may have all its rows before it reaches such a write. So it first runs *shortened*, up
 //     to that key, and waits only if that gives too few.
+//  7. A batch (batch.h) can neither be covered nor join a run. And batches that waited for waiting
+//     ones would run in single file. So it stops short of the first crowded key that it writes.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -36,7 +38,7 @@
 #include "gateway/key_uses.h"
 #include "gateway/presence.h"
 #include "gateway/reservation.h"
-#include "gateway/write_queue.h"
+#include "gateway/write_queues.h"
 
 namespace roamtree::gateway {
 
@@ -77,7 +79,7 @@ class Sequencer {
   void add(Caller& caller, Ticket ticket, Call call);
   // Gives a write its place before it is made. It must then be added, or give its place up, and
   // the caller must stay where it is until then.
-  void take_place(Caller& caller, Ticket ticket, const std::string& key);
+  void take_place(Caller& caller, Ticket ticket, const Call& call);
   void give_up_place(const Caller& caller, Ticket ticket);
   bool has_added() const { return !added_.empty(); }
   // When a write that is held is next due. Call `release_held` then, before a poll.
@@ -111,32 +113,38 @@ class Sequencer {
     CallDate date;
     bool is_read_late = false;
     bool has_taken_place = false;
-    // The key at which a scan was last cut short.
-    std::optional<std::string> shortened_at;
+    // The keys at which a scan was last cut short.
+    std::optional<KeyRange> shortened_at;
   };
-  // An answer that waits for a cover (write_queue.h).
+  // An answer that waits for a cover, or for peers (write_queue.h).
   struct Answer {
     Origin origin;
     Result result;
     Instant due{};
+    // The key to be covered, or else the peers that may still run.
+    std::optional<std::string> key;
+    std::vector<uint64_t> peers;
   };
   // A write that has its place.
   struct Write {
-    WriteQueue::Member member;
-    std::string key;
+    WriteQueues::Entry entry;
     // The library's thread reads this.
     std::shared_ptr<std::atomic<bool>> has_departed;
     std::vector<Waiting> followers;
     Instant started_at = kNever;
     // It had been overtaken when it got its place.
     bool is_overtaken = false;
-    // If its answer must wait for a cover, the time at which that wait ends.
-    Instant cover_due = kNever;
-    std::vector<Answer> covered_answers;
+    bool needs_cover = false;
+    // When any wait of its answer ends.
+    Instant answer_due = kNever;
+    std::vector<Answer> held_answers;
+    // Set from `take_place` until the write is added.
+    const Caller* taken_by = nullptr;
   };
 
   // It precedes every judgement, so no call that came a tenth of a second later has gone first.
   void place_old_writes(Instant now);
+  void stop_short_of_crowds(Call& call) const;
   void judge(Waiting waiting);
   // A write uses its key as soon as it has its place, since those that follow will run after it.
   void note_use(Instant now, const Waiting& waiting);
@@ -145,20 +153,19 @@ class Sequencer {
   bool has_its_place(const Waiting& waiting) const {
     return writes_.contains(waiting.origin.number);
   }
-  bool is_overtaken(uint64_t connection, const std::string& key, CallDate date) const;
-  void add_write(const Caller& caller, uint64_t number, const Call& call, CallDate date);
+  bool is_overtaken(uint64_t connection, const Call& write, CallDate date) const;
+  Write& add_write(const Caller& caller, uint64_t number, const Call& call, CallDate date);
   // Returns its number, or zero if the call has taken no place.
   uint64_t claim_place(const Caller& caller, Ticket ticket);
-  // Has the writes to the key that have taken places before this number start soon.
-  void await_places(const std::string& key, uint64_t number);
   void stop_retries_if_departed(Waiting& waiting);
   // Returns whether it has started.
   bool start_or_wait(Waiting waiting, Timeout timeout);
-  void await_cover(const std::string& key, Answer answer);
+  void await_cover(Answer answer);
+  void await_peers(Answer answer);
+  void hold(Answer answer, uint64_t until_write);
   Timeout time_left(const Waiting& waiting) const;
   void note_running(uint64_t number);
-  // Returns null if the call need not wait. For a scan, it is the write that it would reach first.
-  Write* write_to_wait_for(const Waiting& waiting);
+  WriteQueues::Verdict judge_in_queues(const Waiting& waiting);
 
   const Duration timeout_;
   const Clock& clock_;
@@ -173,11 +180,9 @@ class Sequencer {
   uint64_t last_number_ = 0;
   // By their numbers.
   absl::btree_map<uint64_t, Write> writes_;
-  absl::btree_map<std::string, WriteQueue> queues_;
+  WriteQueues queues_;
   // The numbers of those that have yet to be added, by their connections and tickets.
   absl::btree_map<std::tuple<uint64_t, uint64_t, size_t>, uint64_t> places_;
-  // Those of them that no call has waited for, by their keys and numbers.
-  absl::btree_map<std::pair<std::string, uint64_t>, const Caller*> unawaited_;
   // The scans that are running shortened, by their numbers.
   absl::btree_map<uint64_t, Waiting> shortened_;
   KeyUses uses_;

@@ -25,13 +25,13 @@ bool take_place_in_series(std::string_view& from, StepView& step) {
 }
 
 bool take_step(std::string_view& from, StepView& step) {
-  if (!tree::take_fixed(from, step.kind)) return false;
-  if (step.kind > StepKind::kGet && !step.is_candidate()) return false;
+  if (!tree::take_fixed(from, step.kind) || step.kind > kLastStepKind) return false;
   if (!tree::take_sized(from, kMaxKeyBytes, step.key) || step.key.empty()) return false;
   if (step.has_value() && !tree::take_sized(from, kMaxValueBytes, step.value)) return false;
   if (step.has_ttl() && !tree::take_varint(from, step.ttl_ms)) return false;
   if (step.ttl_ms > static_cast<uint64_t>(kMaxTtl.count())) return false;
   if (step.is_candidate()) return take_place_in_series(from, step);
+  if (step.kind == StepKind::kExpectExpiry) return tree::take_fixed(from, step.delta);
   return step.kind != StepKind::kAdd ||
          (tree::take_fixed(from, step.delta) && tree::take_fixed(from, step.bounds.min) &&
           tree::take_fixed(from, step.bounds.max));
@@ -47,6 +47,7 @@ StepView StepView::of(const AtomicStep& step) {
     view.delta = step.delta;
     view.bounds = step.bounds;
   }
+  if (step.kind == StepKind::kExpectExpiry) view.delta = step.delta;
   return view;
 }
 
@@ -65,6 +66,7 @@ void append_step(const StepView& step, std::string& packed) {
     to = tree::put_fixed(to, flags);
     if (step.wanted) to = tree::put_fixed(to, *step.wanted);
   }
+  if (step.kind == StepKind::kExpectExpiry) to = tree::put_fixed(to, step.delta);
   packed.resize(to - packed.data());
 }
 
@@ -87,7 +89,7 @@ bool are_well_formed_steps(std::string_view packed, FeatureLevel level) {
   while (const std::optional<StepView> step = steps.next()) {
     bytes += step->key.size() + step->value.size();
     if (steps.index() >= kMaxSteps + kMaxClaimKeys + kStepsBesideRun ||
-        bytes > most_step_bytes(level))
+        bytes > most_step_bytes(level) || step->level() > level)
       return false;
   }
   return !steps.malformed();
