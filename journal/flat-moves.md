@@ -59,4 +59,7 @@ With one queue for all moves, each of a surge's 32 adoptions would have run ever
 With holds and IDs the search was 15%, and the servers took 6.0 µs a call against 4.8. The search waits for memory, though it has huge pages and sixteen descents at a time.
 Under `append` it is 14% of the home, and inserting at the right edge about 6%.
 
+**Holds and IDs still bear under 70% of plain traffic.** Three servers with TLS and 4 million keys bore 1,000,000 a second of `onsale`, the most that was tried, at 2.6 µs a call.
+With holds and IDs they bore 560,000 at 4.3 µs, and failed calls at 640,000. Those are single steps of 5 s on a crowded machine. The difference is in searching, moving and splitting the leaves of records.
+
 A scan that crosses into another branch, and a call that waits for an election, are still inflated.
