@@ -38,6 +38,21 @@ Both builds took over at once after a closed link, and replaced such a relay at 
 The second bad spell was not traced; its time fits the planner's first transfers after the change. Nor is it known why the best runs became worse.
 One guess is that the planner now sees shorter waits at slow relays, and leaves them more clients and less slack.
 
+## On one machine
+
+Six servers had a core each, in three zones, with TLS, data in memory, a round trip of 2 ms and a gap of 8. All were relays, and 48 clients ran `onsale` on 2 million keys.
+Each figure is the slowest call of one run, in ms. No call failed in any, and 1.5 s after the fault no second's p99 was over twice the usual.
+
+| Calls a second | A zone is | Before | With this, and flat moves | With quick takeovers after a closed link too |
+|---|---|---|---|---|
+| 550,000 | Killed | 431, 331 | 317, 434 | |
+| | Paused | 311 | 639 | |
+| 750,000 | Killed | 462, 524, 464 | | 227, 217, 250 |
+| | Paused | 711, 735, 300 | 761, 704, 717 | |
+
+So this change shows no gain by itself here, and the fleet's failure does not appear: the four that are left are alike, and have room.
+A pause costs either about 300 ms or about 700, in both builds, and the longer one more often with this change. It was not traced, and looks like an ordinary election where a takeover was not begun.
+
 ## The options
 
 | Option | |
