@@ -41,17 +41,19 @@ One guess is that the planner now sees shorter waits at slow relays, and leaves 
 ## On one machine
 
 Six servers had a core each, in three zones, with TLS, data in memory, a round trip of 2 ms and a gap of 8. All were relays, and 48 clients ran `onsale` on 2 million keys.
-Each figure is the slowest call of one run, in ms. No call failed in any, and 1.5 s after the fault no second's p99 was over twice the usual.
+Each figure is the slowest call of one run, in ms. No call failed in any, and from 2 s after the fault no second's p99 was over twice the usual.
 
 | Calls a second | A zone is | Before | With this, and flat moves | With quick takeovers after a closed link too |
 |---|---|---|---|---|
 | 550,000 | Killed | 431, 331 | 317, 434 | |
 | | Paused | 311 | 639 | |
 | 750,000 | Killed | 462, 524, 464 | | 227, 217, 250 |
-| | Paused | 711, 735, 300 | 761, 704, 717 | |
+| | Paused | 711, 735, 300 | 761, 704, 717 | 1,023, 462, 287 |
 
 So this change shows no gain by itself here, and the fleet's failure does not appear: the four that are left are alike, and have room.
-A pause costs either about 300 ms or about 700, in both builds, and the longer one more often with this change. It was not traced, and looks like an ordinary election where a takeover was not begun.
+A pause costs either about 300 ms or about 700, in both builds, and the longer one more often with this change.
+In the run that took 1,023 ms no follower found a leader stalled, and ordinary elections had ended after about half a second. In the two beside it there were takeovers.
+Why none began is not known. A follower that also relays waits 160 ms for one, and twice that after a needless one, which is close to an election's timeout.
 
 ## The options
 
