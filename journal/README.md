@@ -29,6 +29,7 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [lost-majority](lost-majority.md) | Reviving a group from its last copy |
 | [shared-log](shared-log.md) | One log a server |
 | [page-files](page-files.md) | A plain file of checksummed pages, written in sequence |
+| [ladder-with-page-files](ladder-with-page-files.md) | What is left of the store's cost, and failed calls in an upgrade with kills |
 | [node-store](node-store.md) | LMDB, which page files replace from feature level 10, and surviving a damaged file |
 | [feature-levels](feature-levels.md) | Upgrading one server at a time, when replicas must change what they apply |
 | [flat-calls](flat-calls.md) | Calls on one key travel in sections, and become objects only where they must |
@@ -48,6 +49,7 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [copied-clients](copied-clients.md) | Clients that are forked, or cloned with their machine |
 | [travelling-operations](travelling-operations.md) | `claim`, `take` and `delete-range` as chains of ordinary writes |
 | [contended-purchases](contended-purchases.md) | Writes across groups wait in the order of their keys, and share their turns at a hot one |
+| [shared-prepares](shared-prepares.md) | The parts of many writes go as one, and a claim passes full leaves at once |
 | [absent-keys](absent-keys.md) | `insert-any`, claims apart, and preparing keys that do not exist |
 | [several-keys-interfaces](several-keys-interfaces.md) | The new operations in the command, C and Python, and what each costs there |
 | [stream-of-changes](stream-of-changes.md) | Readers poll a stream that every replica derives |
@@ -124,6 +126,8 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [event-loop](event-loop.md) | epoll against Asio and io_uring |
 | [signal](signal.md) | The one measure of load, and the price of a process's time |
 | [openings](openings.md) | Where the time of an opening goes, and what shortens it |
+| [moving-heat](moving-heat.md) | An appended tail is told from a hot range, even behind a long backlog |
+| [a-lost-zone](a-lost-zone.md) | Where a lost zone's leaders and relays go, and how soon |
 | [cold-start](cold-start.md) | Where a cold start's time goes, relays that went on leading, and a crowd that was not counted |
 | [full-relays](full-relays.md) | A client leaves a full relay by itself, and never follows a move to a silent one |
 | [busy-clients-go-direct](busy-clients-go-direct.md) | A client that fills its own packets goes past the relays |

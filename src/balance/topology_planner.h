@@ -27,6 +27,8 @@ class TopologyPlanner {
   // In every call, `directory` is the one that group 0 holds, or is about to.
   void hear(const pb::Report& report, const pb::Directory& directory, Instant now,
             pb::PlannerAdvice& advice);
+  // The link to that server has closed, so it counts as absent until it reports again.
+  void note_lost(PeerId server, const pb::Directory& directory);
   // The verdict is PENDING until a directory with this setting has been logged.
   pb::Verdict fix(const pb::TopologySetting& setting, const pb::Directory& directory);
 
@@ -50,7 +52,8 @@ class TopologyPlanner {
   bool hears_most(const pb::Directory& directory) const;
   std::vector<TopologyServer> candidates(const pb::Directory& directory) const;
   Duration deafness_time(const pb::Directory& directory) const;
-  std::vector<RelayShare> shares_in(const pb::Topology& topology) const;
+  // Empty if no relay has room for more clients.
+  std::vector<RelayShare> shares_in(const pb::Topology& topology, Instant heard_since) const;
   Demand highest_demand(Demand present, Instant now);
 
   const Settings& settings_;
