@@ -102,4 +102,14 @@ A fleet must show what the price of a cut gains, since this model has few such c
 **Among full servers** a queue mostly comes of a stall, and moves and changes of relay made it last for seconds on one machine. So while every other server's load is over 0.7, a standing queue counts for nothing, and a surge in keys that were dealt before must last 500 ms.
 No client is sent to another relay while all are 80% busy.
 
+Six real servers on a core each, with 50 million keys, 100 clients and TLS, ran `onsale` for 14 s with one opening. These are p99s in ms, in three runs by turns, of all this part's changes together.
+
+| Offered | 47134cea | 2667d605 |
+|---|---|---|
+| 800,000 | 83, 82, 83 | 79, 57, 67 |
+| 950,000 | 131, 152, 135 | 108, 143, 118 |
+| 1,100,000 | 156, 240, and 244 with 3,680 failed calls | 135, 168, and **timed out, with 194,505 failed** |
+
+In that last run a call cost 5.2 µs, which is 95% of the six cores; the others at that rate had 4.7 to 4.9. It was not traced.
+
 **Not built.** Ending a round after 4 ms of excess would notice an opening about 35 ms sooner, but the bursts of an 8 ms gap are as large. The hottest row of `drop` needs most of a home, so its backlog still takes some hundreds of milliseconds to clear.
