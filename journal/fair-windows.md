@@ -64,6 +64,11 @@ That mirror spared the home nothing, and cost it checks and leaves, which no win
 On the fleet, mirrors still answer nothing of `onsale` or `drop`. Each of twenty relays would replay 2.5 changes for each read that it answered, and an opening's writes alone fill three homes.
 So moves must relieve an opening there. Mirrors of only the hottest leaf might double what its home bears, but were not tried.
 
+## A starved client
+
+Four clients made 60,000 calls a second, and were stopped for 200 ms in every 245. In two alternate pairs of runs, the median fell from 263 and 259 ms to 133 and 129. The p99 fell from 858 and 809 to 233 and 237.
+The later build had all the changes here, but no home was busy.
+
 ## Routes
 
 A leaf of the top branch that brought sixteen new routes dropped the flat index, which came back only after 10,000 lookups. On the fleet, finding a route took 1.2 of a client's 7 µs, mostly in the ordered map.

@@ -62,6 +62,19 @@ One thread, with three servers and no TLS. A fifth of the calls are puts. These 
 | The same with 8,000 bytes | 20.9, 22.3 | 21.6, 21.5 |
 | One blocking lookup at a time, from C: its median latency in µs | 236, 280 | 270, 270 |
 
+A later pair of alternate runs set the library, with [fair windows](fair-windows.md), beside 9b24df91's. Each had three servers of its own, and the policy `route`.
+
+| µs of the process's CPU for a call | 9b24df91 | Later |
+|---|---|---|
+| C, 1,000 in flight, 20 bytes | 3.1, 2.9 | 1.5, 1.3 |
+| C, 200 in flight, 8,000 bytes | 8.6, 8.5 | 7.3, 7.6 |
+| Python's asyncio, 200 tasks, 20 bytes | 8.8, 10.3 | 9.2, 9.4 |
+| The same with 8,000 bytes | 15.4, 12.8 | 12.4, 13.6 |
+| One blocking lookup at a time, from C: its mean latency in µs | 201, 238 | 221, 234 |
+
+**Python gains nothing that shows.** Its event loop's thread takes 6 to 7 µs of the 9, most of it in the interpreter.
+In C, the allocator is a quarter of the time with small values. With large ones, copies are a fifth, and the allocator a sixth.
+
 ## Fetch or ship
 
 The same shape, in single runs of 5 s. Each cell is the library's µs for a call, and the servers'. The rows at 300,000 ran while the machine was about a third slower than above.

@@ -32,6 +32,17 @@ Three servers, 20 clients, one relay, TLS, and `onsale` at 300,000 a second. Eac
 
 `browse` was wholly mirrored, before and after.
 
+A later series had four servers, 20 clients and one relay, a round trip of 2 ms, and no TLS. Each cell has three runs of 2 s at 300,000 a second, in turn with the other policy's.
+
+| µs for a call | Library, `route` | `adaptive` | Servers, `route` | `adaptive` |
+|---|---|---|---|---|
+| `onsale` | 1.74, 1.71, 1.80 | 1.87, 1.78, 1.71 | 3.91, 3.86, 3.84 | 4.18, 4.07, 3.89 |
+| `uniform` | 1.49, 1.55, 1.99 | 1.82, 2.03, 1.62 | 4.32, 4.40, 4.40 | 4.18, 4.57, 4.08 |
+| `browse` | 1.59, 1.64, 1.39 | 1.87, 1.54, 2.22 | 1.68, 1.88, 1.78 | 1.79, 1.81, 2.27 |
+
+In all, `adaptive` cost 4% more on `onsale`, and 1% more on `uniform`. **On `browse` with idle servers it cost 15% more,** most of that in one run. The relay mirrored a fifth of those reads, and p99 rose from 21 ms to 24.
+At 2M a second, with 12 clients, it about halved the servers' cost on `browse` (0.62 and 0.65 against 1.28) and on `hotkey` (0.26 and 0.30 against 0.54).
+
 ## Where `adaptive` wins
 
 These are single runs from before this change, with six servers, 10M keys and 100 clients, on a noisy machine. Rates are in thousands a second.
