@@ -3,7 +3,7 @@
 **Decision.** Consecutive commands of a pipeline become the steps of one `atomic`, and each gets its own result from that.
 If a step fails, the commands before it are run, and the rest wait again. A batch stops short of a second write to one key,
 and of a key for which another connection's write waits. A batch of reads is [not logged](#reads-that-are-not-logged), but ordered by its leaves' stamps.
-Pipelines of 100 `GET`s reach a third of the rate of a Redis that syncs, or more. **For `SET` that holds only from many connections that seldom share a key, and not in every run** ([figures](#figures)).
+Pipelines of 100 `GET`s reach from about a third to nine tenths of the rate of a Redis that syncs. **For `SET` that holds only from many connections that seldom share a key, and not in every run** ([figures](#figures)).
 
 ## The problem
 
@@ -38,6 +38,9 @@ The gateway's single writes did not yet travel flat. Each case began with a new 
 | | | | | `GET` | 32–40 | 36–40 | 47–77 | 0.64, 0.76, 0.51 |
 | 50 | 1 | 4,096 B | 100,000 | `SET` | 12–13 | 9.0–13 | 20–23 | 0.38, 0.58, 0.56 |
 | | | | | `GET` | 37–38 | 38–39 | 62–70 | 0.62, 0.55, 0.55 |
+
+A later run, with writes that travel flat and the other changes of 0.11.0, showed no gain for 50 connections and a million keys. Single `SET`s made 17–24 against 17–22.
+Pipelined ones made 82–91 against 93–100, beside Redis's 248–265, and pipelined `GET`s 578–666 against 532–631.
 
 ### Before stamps
 
