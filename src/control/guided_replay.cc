@@ -43,19 +43,33 @@ bool chose_among_unsure_keys(std::string_view packed, const RowKnowledge& rows) 
   return false;
 }
 
-// Steps that have failed only erase the ended holds that they meet, as reads of their keys do.
-std::string reads_of(std::string_view packed) {
-  std::string reads;
-  for (walk::StepReader steps(packed); const std::optional<walk::StepView> step = steps.next();) {
-    walk::append_step({.kind = StepKind::kGet, .key = step->key}, reads);
-  }
-  return reads;
-}
-
 group::Redo without_effect() { return {.kind = pb::Write::ATOMIC}; }
 
 group::Redo with_value(const LoggedWrite& write, std::string value) {
   return {write.kind, std::move(value), std::string(write.coordination)};
+}
+
+// Steps that have failed only erase the ended holds that they meet here, as reads of their keys do.
+// The reads pass, so they go without the decision, which would commit its intents or hold them up.
+group::Redo reads_in_place_of(const group::Group& group, const LoggedWrite& failed) {
+  pb::Decision decision;
+  if (!decision.ParseFromString(std::string(failed.coordination)) ||
+      decision.results().has_failure()) {
+    return without_effect();
+  }
+  std::set<uint32_t> in_parts;
+  for (const pb::Decision::Part& part : decision.parts()) {
+    in_parts.insert(part.steps().begin(), part.steps().end());
+  }
+  group::Redo reads = without_effect();
+  for (walk::StepReader steps(failed.value); const auto step = steps.next();) {
+    if (in_parts.contains(steps.index()) ||
+        group.owned_branches().find_served(step->key) == nullptr) {
+      continue;
+    }
+    walk::append_step({.kind = StepKind::kGet, .key = step->key}, reads.value);
+  }
+  return reads;
 }
 
 std::optional<group::VisitPlan> plan_from(const pb::WriteOutcomes::Choice& choice,
@@ -142,8 +156,8 @@ std::optional<GuidedWrite> guide(const group::Group& group, const pb::Command& c
   if (!stopped_early && !(reads_rows && rows.is_unsure(guided.keys))) return guided;
 
   if (!has_passed) {
-    guided.redo = write.kind == pb::Write::ATOMIC ? with_value(write, reads_of(write.value))
-                                                  : without_effect();
+    guided.redo =
+        write.kind == pb::Write::ATOMIC ? reads_in_place_of(group, write) : without_effect();
   } else if (write.kind == pb::Write::LOAD) {
     guided.redo = with_value(write, rows_to_load(write, choice.load_end(), rows.is_lost));
   } else if (const auto steps = walk::steps_of(write.kind, write.value); !steps.empty()) {
