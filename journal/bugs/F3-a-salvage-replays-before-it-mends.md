@@ -45,3 +45,9 @@ Servers of 0.7.0 neither ask nor reply, so their copies are used in the old orde
 The first stories spoilt the request ID table by mistake, since its lone leaf covers every key too.
 `RandomDamage.*` loses leaves of three different checkpoints, under atomics, claims, takes, delete-ranges, loads, holds, moves and retries. It passed 200 seeds of each of its three kinds, and keeps eight.
 `Filling.*` now run at level 7, since at level 8 their rows are mended before that step.
+
+## A failed write was replayed with its decision
+
+A write that had failed on a lost row is replayed as reads of its keys, which pass. They kept the write's decision.
+From feature level 10 that may say that the write is [only to fail](../contended-purchases.md), so the reads were held up, and the salvage named their keys as `DOUBTFUL`. `RandomDamage.ToRecordsTooCostsOnlyResultsThatNoCopyHas/4` failed for 4 of 5 story seeds.
+By reading, reads that passed with any other decision also stored a commit record for the failed write's intents. They now go without the decision, and only to the keys that the group itself had read.
