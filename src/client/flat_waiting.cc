@@ -10,7 +10,8 @@
 namespace roamtree::client {
 namespace {
 
-// A call that is refused once more backs off, and may try another way (routing::way_after).
+// A call that is refused once more backs off, and may try another way (routing::way_after), unless
+// other calls are being served by this way.
 constexpr uint8_t kMostFlatRefusals = 2;
 
 }  // namespace
@@ -41,8 +42,12 @@ void FlatCalls::queue(const FlatSlot& slot, Windows::Window& window, bool is_new
 }
 
 bool FlatCalls::may_repeat(const FlatSlot& slot) const {
-  return slot.section->is_shipped() &&
-         (!slot.has_waited || engine_.pending_calls_.note_of(slot).refusals < kMostFlatRefusals);
+  const Section& section = *slot.section;
+  if (!section.is_shipped()) return false;
+  const uint8_t refusals = slot.has_waited ? engine_.pending_calls_.note_of(slot).refusals : 0;
+  if (refusals < kMostFlatRefusals) return true;
+  const Windows::Window& window = *section.window_of(slot.heading == walk::Heading::kWrite);
+  return refusals < UINT8_MAX && engine_.heard_at_ - window.served_at < section.attempt_timeout;
 }
 
 // The refusal narrows the window, and that is all the backing off that the call does.
@@ -58,7 +63,20 @@ void FlatCalls::repeat(FlatSlot& slot) {
   queue(slot, *section.window_of(call.is_write()), /*is_new=*/false, engine_.heard_at_);
 }
 
+bool FlatCalls::should_give_up(uint64_t serial) {
+  PendingCalls& pending_calls = engine_.pending_calls_;
+  const FlatSlot* slot = pending_calls.find_open(serial);
+  if (slot == nullptr || !slot->is_polled) return false;
+  // It may start calls, which moves the slots and their notes.
+  std::function<bool()> ask = std::exchange(pending_calls.note_of(*slot).should_give_up, nullptr);
+  const bool gives_up = ask();
+  if (gives_up) ask = [] { return true; };
+  pending_calls.note_of(*pending_calls.find_open(serial)).should_give_up = std::move(ask);
+  return gives_up;
+}
+
 bool FlatCalls::take_turn(const Windows::Called& called, Instant now) {
+  const bool is_unwanted = should_give_up(called.ticket.serial);
   FlatSlot* slot = engine_.pending_calls_.find_held(called.ticket.serial);
   if (slot == nullptr) return false;
   if (called.is_refused) {
@@ -72,7 +90,9 @@ bool FlatCalls::take_turn(const Windows::Called& called, Instant now) {
   const std::optional<routing::Owner> owner = engine_.walker_.routes().find(call.position());
   walk::Range* range =
       may_fetch_ ? engine_.walker_.mirror_reader().ranges().find(call.position()) : nullptr;
-  if (owner && are_possible() && launch(*slot, call, bytes, {*owner, range}, now)) return true;
+  if (!is_unwanted && owner && are_possible() && launch(*slot, call, bytes, {*owner, range}, now)) {
+    return true;
+  }
   inflate(*slot);
   return false;
 }
