@@ -29,6 +29,7 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [lost-majority](lost-majority.md) | Reviving a group from its last copy |
 | [shared-log](shared-log.md) | One log a server |
 | [page-files](page-files.md) | A plain file of checksummed pages, written in sequence |
+| [ladder-with-page-files](ladder-with-page-files.md) | What is left of the store's cost, and failed calls in an upgrade with kills |
 | [node-store](node-store.md) | LMDB, which page files replace from feature level 10, and surviving a damaged file |
 | [feature-levels](feature-levels.md) | Upgrading one server at a time, when replicas must change what they apply |
 | [flat-calls](flat-calls.md) | Calls on one key travel in sections, and become objects only where they must |
@@ -48,6 +49,7 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [copied-clients](copied-clients.md) | Clients that are forked, or cloned with their machine |
 | [travelling-operations](travelling-operations.md) | `claim`, `take` and `delete-range` as chains of ordinary writes |
 | [contended-purchases](contended-purchases.md) | Writes across groups wait in the order of their keys, and share their turns at a hot one |
+| [shared-prepares](shared-prepares.md) | The parts of many writes go as one, and a claim passes full leaves at once |
 | [absent-keys](absent-keys.md) | `insert-any`, claims apart, and preparing keys that do not exist |
 | [several-keys-interfaces](several-keys-interfaces.md) | The new operations in the command, C and Python, and what each costs there |
 | [stream-of-changes](stream-of-changes.md) | Readers poll a stream that every replica derives |
@@ -103,6 +105,8 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [gathered-leaders](gathered-leaders.md) | One leader for each set of members, on the machine that loses least time |
 | [slow-relays](slow-relays.md) | Clients leave a slow relay within two seconds |
 | [flat-client](flat-client.md) | A call is a slot at its client, and becomes an object in place |
+| [fair-windows](fair-windows.md) | Clients share a congested home by their queues, and one slow range refuses nothing early |
+| [sampled-policy](sampled-policy.md) | Only a sample of reads is put to the policy while no mirror pays |
 | [flat-waiting](flat-waiting.md) | Calls wait flat, and an overload is judged by how long they have waited |
 | [sending-thread](sending-thread.md) | A second thread wrote a busy server's packets, until flat calls made it needless |
 | [cost-of-a-turn](cost-of-a-turn.md) | The waits of a relayed call, links that take turns, and spinning |
