@@ -3,7 +3,7 @@
 **Decision.** A closed link is believed at once. A follower then [takes over](../src/control/takeovers.h) after 15 ms of silence, and the planner replaces a relay at its next tick.
 A new relay is chosen first for sharing no group with another relay, and only then for its zone.
 A relay that leads a group with a silent member [hands it](../src/control/replica_reconciler.cc) to any other member at once.
-In [the simulated fleet](openings.md#a-fleet-in-the-simulator) at 6M, the p99 is within twice the usual 400 to 600 ms after a kill, where it was still 170 to 260 ms after 1.1 s.
+In [the simulated fleet](openings.md#a-fleet-in-the-simulator) at 6M, the p99 is within twice the usual 300 to 700 ms after a kill, where it was still 170 to 260 ms after 1.1 s.
 
 ## The problem
 
