@@ -37,3 +37,4 @@ Each was read by somebody who did not write it.
 =======
 | W4 in the outside check: every write behind an `UNKNOWN` is refused | An unbroken run of writes may share the same `UNKNOWN`, unless all commands overlap. The changelog names that break. Another connection still checks that none takes effect without those before it | Changed by the second reader, and read by the gateway's author |
 >>>>>>> next
+| `Contention.ARefusalNamesTheKey…` | It must reach a new rare path, which random runs need not, since they do so only 4 times in 600 | Accepted |

@@ -1,0 +1,57 @@
+# The outside check of 0.11.0
+
+**Result.** In 16 runs that passed, nothing was lost and no answer was wrong. Two others failed, both by a fault of the check.
+Ten of them were made by `all`, in two parts, with 9.6 million calls under 367 faults. Both parts exited with 0: 86 promises held, and 24 were not exercised. The control and the falsified answers failed, as they must.
+**`all` was not run whole,** and nothing was run on a commit later than f46d00db. The machine had a load of 20 to 77.
+Somebody who wrote none of the page files, the purchases, the gateway or the changes to calls made the runs, and read those changes.
+
+| Run | Commit | Seed | Calls | Faults |
+|---|---|---|---|---|
+| `clean` | 47134cea | 173893 | 850,855 | 7 |
+| `reshaped` | 47134cea | 483684 | 1,086,007 | 79 |
+| `rescue` | 47134cea | 426204 | 895,363 | 2 |
+| An upgrade from 0.8.0 | 47134cea | 525606 | 325,773 | 13 |
+| `conversion`, from 0.8.0 | 47134cea | 770404 | 279,884 | 3 |
+| `relayed` | f46d00db | 802807 | 1,834,290 | 86 |
+| `witnessed` | f46d00db | 835121 | 1,456,520 | 40 |
+| `five-relayed` | f46d00db | 829942 | 940,247 | 72 |
+| `zones` | f46d00db | 212188 | 1,622,321 | 52 |
+| An upgrade from 0.8.0, with TLS | f46d00db | 837774 | 343,760 | 13 |
+
+Six single runs came earlier, at 3,000 calls a second. With page files alone (b03ee6f5): `damage` with full disks and failing syncs 61641, `cold` 912041, `rescue` 236162, the upgrade 553085 and `conversion` 889427. With forwarded flat calls: relays and `storm` 246267.
+
+`conversion` is new. It stops every server as soon as one has a draft of a page file, up to eight times, by kills and power cuts in turn. It catches conversions at their start, so their later steps rest on the store's crash test.
+
+The simulator passed 2,648 new seeds: 1,024 from 65300001 before the purchases, 600 from 65400001 on 47134cea, and 1,024 from 65600001 on f46d00db. Five kinds of run with rescues or old disks passed 32 seeds each, before the purchases. That is short of the 10,000 that were wanted.
+
+Falsifying the answers of `clean` took 14 minutes on the busy machine, since it is done one at a time.
+
+## The two failures
+
+| Run | What broke | Who was wrong |
+|---|---|---|
+| The first `conversion`, 543999 | Nothing was sold, and no watch was in force | The new fault, which never started the new release's clients |
+| `reshaped` with the new gateway, 819403 | W4: several writes of one pipeline got `UNKNOWN` | The check. A batch is in doubt as a whole, which the changelog announces. [Its new form](eased-tests.md#tests-that-0110-changed) had a second reader |
+
+## What reading found
+
+No way to lose or repeat a write was found in these:
+
+| Change | What was looked for |
+|---|---|
+| Page files | The order of syncs; reuse of segments and holes beside readers, copies and a salvage; a conversion that is killed or runs out of room; the identity's gate |
+| Joint attempts and shared prepares | A record that is resolved before its members are in it; a parked write that is logged; sharers with a key in common |
+| Claims that pass full leaves | That replicas with other leaves in memory stop at the same place |
+| Held and forwarded flat calls | A witness's word for another group; a client that poses as a forwarder |
+| Flat writes that can be given up, windows, relays, takeovers | A refused write that can still leave |
+| The gateway's batches and transactions | The order of a batch whose step fails; a commit that is in doubt |
+
+The gateway's sequencer and its scripts were not read.
+
+A story found what reading had missed: [a salvage replayed a failed write with its decision](../bugs/F3-a-salvage-replays-before-it-mends.md#a-failed-write-was-replayed-with-its-decision), and doubted keys that were right.
+
+## The open losses
+
+[One rest of F55](../bugs/F55-leaves-without-their-record.md#a-rescue-that-is-cut-short) is fixed. F10, F3, F9, F44, F48, T7, T20 and the other rests of F55 were read again, and no new fix was built.
+
+For F10, two more ideas were dropped on paper. To wait for a spare server only after a long outage, or only on files that show themselves to be copies, would each add a rule for the listed server. Neither helps against a server that joined later, which is likelier, and for which [no fix exists](../../docs/known-issues.md#a-move-that-only-an-unknown-server-knows-of).
