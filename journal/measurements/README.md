@@ -5,6 +5,7 @@
 | Figures | |
 |---|---|
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, beside the limit: its phases, its tails, and what the machines were doing |
+| [fleet-with-page-files](fleet-with-page-files.md) | Release 0.11.0 at full size: 6M borne, a killed zone, and why leaders set the limit |
 | [fleet-with-flat-calls](fleet-with-flat-calls.md) | The same for 0.10.0: why flat calls alone collapsed, what it bears now, and convoys beside gaps |
 | [convoys-on-one-machine](convoys-on-one-machine.md) | Relays that ask their clients for calls, beside longer gaps |
 | [few-links-on-fleets](few-links-on-fleets.md) | What 100 machines made of those two |
@@ -38,6 +39,7 @@
 | [attempts-to-break-the-stream](attempts-to-break-the-stream.md) | A late feeder overwrote a standby, and is now fenced off |
 | [attempts-to-break-0.7.0](attempts-to-break-0.7.0.md) | Retiring, holes, takeovers, five replicas and time: one early end |
 | [outside-check-of-0.11.0](outside-check-of-0.11.0.md) | Sixteen runs with page files, shared keys and batches; and what reading them found |
+| [guides-followed-for-0.11.0](guides-followed-for-0.11.0.md) | Purchases and Redis libraries under faults, from the manual alone |
 | [outside-check-of-0.10.0](outside-check-of-0.10.0.md) | Six runs with an upgrade from 0.8.0, and why the check can now exit with 0 |
 | [outside-check-of-flat-calls](outside-check-of-flat-calls.md) | A refused write could leave on a later link; eight runs of the new path |
 | [outside-check-of-0.9.0](outside-check-of-0.9.0.md) | Single runs with cold data and an upgrade from 0.8.0, and why the check could not pass after a rescue |
