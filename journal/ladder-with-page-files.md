@@ -86,3 +86,19 @@ With a kill every second and no wait for health, 27,720 calls failed, and 7,099 
 | Giving the memory of LMDB's buffers to the cache | It would save a twelfth of the cold reads, by calculation, and take as much from the page cache |
 | Overlapping the misses in a page file's table | They are 3% of `uniform`'s time. Under `onsale` a batch has too few cold leaves to overlap |
 | `verify`'s walk in the file's order | The check of each replica's file is in that order. The walk compares leaves with their parents, and so goes by key |
+
+## The release, beside 0.8.0
+
+The whole row, for 65 s, on a machine that ran nothing else. The builds took turns, and no answer was wrong. Pairs are lookups / writes, in ms.
+
+| Run | Borne | p50 | p99 | Servers' and client's µs for a call | Disk, GiB | Long runs that missed first |
+|---|---|---|---|---|---|---|
+| 9b24df91 | 393,000 | 22 / 28 | 283 / 230 | 13.4; 14.5 | 10.8 | 436,000 and 414,000 failed calls |
+| 22332d3d | **None found** | | | | 11.3 | |
+| 9b24df91 | 448,000 | 27 / 35 | 468 / 328 | 11.8; 12.7 | 10.8 | 523,000 to 472,000 failed calls |
+| 22332d3d | 1,056,000 | 38 / 48 | 164 / 173 | 4.9; 4.0 | 14.0 | |
+| 9b24df91 | 363,000 | 25 / 35 | 333 / 318 | 13.7; 13.8 | 10.6 | |
+| 22332d3d | 1,086,000 | 37 / 45 | 171 / 164 | 4.7; 3.7 | 14.2 | 1,267,000 failed 4,740 calls; 1,204,000 and 1,144,000 missed by their medians |
+
+The medians differ by 2.7 times. But the first search for 22332d3d found nothing: its first step, of 800,000 just after the load, had a median over 50 ms, and its second failed 9,600 calls.
+The search does not descend below its first step, so what that cluster bore is unknown. The cause was not traced.
