@@ -1,6 +1,7 @@
 """A full disk must not spread. These mount small file systems, so they are skipped without root."""
 
 import os
+import re
 import shutil
 
 import pytest
@@ -166,7 +167,9 @@ def test_a_damaged_store_is_rebuilt_in_the_room_that_it_had(mount_small_disk, ne
         store.write(bytes(4096))
     ballast = fill_up(server)
     server.start()
-    wait_until(lambda: "make room on the" in server.log())
+    # Its other stores give their dead pages back, so it may or may not find room for an empty store.
+    wait_until(lambda: re.search("The disk is full; make room|too little room for a copy of group", server.log()))
+    assert "installed a snapshot" not in server.log()
     fleet.assert_none_has_ended(fleet.servers)
     # A little over a third of the reserve.
     os.truncate(ballast, ballast.stat().st_size - (16 << 20))

@@ -38,3 +38,4 @@ Each was read by somebody who did not write it.
 | W4 in the outside check: every write behind an `UNKNOWN` is refused | An unbroken run of writes may share the same `UNKNOWN`, unless all commands overlap. The changelog names that break. Another connection still checks that none takes effect without those before it | Changed by the second reader, and read by the gateway's author |
 >>>>>>> next
 | `Contention.ARefusalNamesTheKey…` | It must reach a new rare path, which random runs need not, since they do so only 4 times in 600 | Accepted |
+| `test_a_damaged_store_is_rebuilt_in_the_room_that_it_had` | It waits for either warning of a full disk, and now also asserts that no snapshot has been installed yet. In 7 of 14 runs the server found room for an empty store at once, presumably in dead pages of its page files, and warned of the copy instead. It healed in all, and in 7 more with 128 KiB left on purpose | Changed by the second reader |
