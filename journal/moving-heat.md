@@ -1,8 +1,9 @@
-# An appended tail is left alone, however far behind its home is
+# An appended tail is left alone, once it has been recognised
 
 **Decision.** Each server [remembers the middle](../src/balance/moving_heat.h) of the heat in each of its groups. Heat that has passed its middle three times running, within 450 ms each time and in one direction, is *moving*.
 Its branch is kept out of all plans for as long as it goes on: each pass earns it 100 ms of patience, up to 2 s.
 In [the simulated fleet](openings.md#a-fleet-in-the-simulator), `append` at 600,000 then makes no move where it made 27 in 3.4 s. Its median is 67 to 92 ms where it was 96 to 187.
+**On the fleet it failed:** that load began at once, the tail still changed its home twice a second, and the median was 719 ms.
 One home still serves the whole tail, and is full at about that rate. So the aim of 50 ms depends on what an insert costs.
 
 ## The problem
@@ -32,6 +33,7 @@ It took two passes for enough, and the opening was the second. With patience tha
 
 ## What is left
 
+- The simulated load rose over half a second. We infer that one which begins beyond a home's means is dealt out before its third pass. Each new home then starts with a long backlog, and no memory.
 - An opening in the same branch as a tail, and not behind its beginning, waits up to 2 s to be dealt out.
 - A set that slides by its own width in about a second or less is not spread, though a move could pay for a moment. That was not measured.
 - Several tails in one branch have no one middle. Only the test of a single round protects them.
