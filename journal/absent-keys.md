@@ -26,3 +26,9 @@ A claim said *sold out* for two tickets of standing room with 500 free, and `pre
 
 A salvage cannot tell which keys an `insert-any` chose if one of them is lost, so it names them all as doubtful.
 `roamtree-check` knows claims apart. The simulator also sends those of one span as an `insert-any`, and has them judged as claims, which promise less. `tools/promises` judges both by its own books.
+
+## A prepare that said no on a healthy cluster
+
+One test's `prepare` exited with 1, three seconds after its cluster was made. That did not recur in 150 runs, though a few of those waited a whole second for one piece. Why the piece stayed is not known.
+The passes that were to outlast such a moment did nothing if only one piece was stuck: its home remembered for two seconds that it had given up, and the passes followed each other at once. Two declined moves also used a try up within milliseconds.
+Each pass now gets a fresh second, with a move every 100 ms, and there are five. `APreparedPieceIsTriedAfreshInEachPass` fails without that.

@@ -197,7 +197,7 @@ class PrepareCall : public CountCall {
 
  private:
   // A move may come to nothing by chance, so the range is gone through again.
-  static constexpr int kMostPasses = 3;
+  static constexpr int kMostPasses = 5;
 
   const std::string from_;
   const std::chrono::milliseconds length_;

@@ -176,5 +176,20 @@ TEST_F(AtomicStory, PreparedSpansAreSpreadThoughNoKeyExists) {
   EXPECT_GE(homes.size(), 3);
 }
 
+TEST_F(AtomicStory, APreparedPieceIsTriedAfreshInEachPass) {
+  size_t lost_answers = 0;
+  for (const char* const prefix : {"b/", "c/", "d/", "e/"}) {
+    Trap& answers = cluster.intercept([](const Message& m) { return m.move().has_agree(); });
+    const auto& call = begin(alice, &client::Engine::prepare_spans,
+                             std::vector<Span>{{prefix, 0, 59, 2}}, 60s, ReadOptions{});
+    cluster.wait(2500ms);
+    answers.disarm();
+    lost_answers += answers.caught();
+    const Result result = end(call);
+    EXPECT_TRUE(result.ok()) << result.message;
+  }
+  EXPECT_GT(lost_answers, 0);
+}
+
 }  // namespace
 }  // namespace roamtree::sim::absent_keys_test

@@ -16,9 +16,9 @@ constexpr uint64_t kMostServers = 32;
 // Smaller pieces would be crossed by most scans.
 constexpr uint64_t kLeastRows = 64;
 constexpr size_t kMostExpectations = 256;
-// A piece is tried for half of this time, or so often, and is then left where it is for the rest.
+// A piece is tried for half of this time, and then stays until its caller's next pass.
 constexpr Duration kTryMemory = 2s;
-constexpr int kMostMoves = 2;
+constexpr Duration kMoveInterval = 100ms;
 
 // Every home chooses alike, and ranges with different ends begin at different servers.
 const Offer& server_for(uint64_t share, const pb::Forecast& forecast,
@@ -108,12 +108,17 @@ void Preparer::list_pieces(Instant now, pb::ServerStatus& status) const {
 
 // Returns whether the forecast must wait. A mover that is busy may be free a moment later.
 bool Preparer::hand_on(const Piece& piece, const Offer& target, Instant now) {
-  if (piece.range.low != tried_ || now >= tried_at_ + kTryMemory) {
+  if (piece.range.low != tried_ || now > tried_at_ + kTryMemory) {
     tried_ = piece.range.low;
     tried_at_ = now;
     moves_begun_ = 0;
   }
-  if (moves_begun_ == kMostMoves || now >= tried_at_ + kTryMemory / 2) return false;
+  if (now >= tried_at_ + kTryMemory / 2) {
+    // Only repeats that are waiting at this instant share the answer.
+    tried_at_ = now - kTryMemory;
+    return false;
+  }
+  if (now < tried_at_ + moves_begun_ * kMoveInterval) return true;
   moves_begun_ += std::ranges::any_of(target.groups(), [&](uint32_t group) {
     return mover_.begin(piece.range, GroupId{group}, {.reason = pb::Handover::HOT, .lent = true});
   });
