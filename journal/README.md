@@ -28,7 +28,9 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [old-disks](old-disks.md) | Why every restart asks both other members |
 | [lost-majority](lost-majority.md) | Reviving a group from its last copy |
 | [shared-log](shared-log.md) | One log a server |
-| [node-store](node-store.md) | LMDB, and surviving a damaged file |
+| [page-files](page-files.md) | A plain file of checksummed pages, written in sequence |
+| [ladder-with-page-files](ladder-with-page-files.md) | What is left of the store's cost, and failed calls in an upgrade with kills |
+| [node-store](node-store.md) | LMDB, which page files replace from feature level 10, and surviving a damaged file |
 | [feature-levels](feature-levels.md) | Upgrading one server at a time, when replicas must change what they apply |
 | [flat-calls](flat-calls.md) | Calls on one key travel in sections, and become objects only where they must |
 | [topology](topology.md) | The planner chooses a few relays for all traffic. This replaces relays-by-price |
@@ -46,12 +48,18 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [retry-bounds](retry-bounds.md) | Bounding the results that a group keeps, and whom to refuse |
 | [copied-clients](copied-clients.md) | Clients that are forked, or cloned with their machine |
 | [travelling-operations](travelling-operations.md) | `claim`, `take` and `delete-range` as chains of ordinary writes |
+| [contended-purchases](contended-purchases.md) | Writes across groups wait in the order of their keys, and share their turns at a hot one |
+| [shared-prepares](shared-prepares.md) | The parts of many writes go as one, and a claim passes full leaves at once |
+| [absent-keys](absent-keys.md) | `insert-any`, claims apart, and preparing keys that do not exist |
 | [several-keys-interfaces](several-keys-interfaces.md) | The new operations in the command, C and Python, and what each costs there |
 | [stream-of-changes](stream-of-changes.md) | Readers poll a stream that every replica derives |
 | [backups-of-one-instant](backups-of-one-instant.md) | A backup is sorted patches; the folder, and the standby |
 | [restore-jobs](restore-jobs.md) | Every restore is a recorded, fenced job |
 | [gateway](gateway.md) | The Redis protocol: order in a pipeline, "unknown", and cursors |
 | [rounds-on-a-hot-key](rounds-on-a-hot-key.md) | Which of a gateway's writes to one key keep their order, so that it has no queue |
+| [gateway-transactions](gateway-transactions.md) | `MULTI`, `WATCH` and scripts as optimistic commits |
+| [pipelines-as-batches](pipelines-as-batches.md) | A pipeline's commands as the steps of one `atomic` |
+| [lua-scripts](lua-scripts.md) | A new, bounded interpreter for each run |
 | [scan-cursors](scan-cursors.md) | Why a cursor is a random number that one gateway remembers |
 | [expiry](expiry.md) | Holds that end: who erases them, by which clock, and how fast |
 | [sweeping](sweeping.md) | Clearing a backlog of ended holds in spare time |
@@ -97,8 +105,10 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [gathered-leaders](gathered-leaders.md) | One leader for each set of members, on the machine that loses least time |
 | [slow-relays](slow-relays.md) | Clients leave a slow relay within two seconds |
 | [flat-client](flat-client.md) | A call is a slot at its client, and becomes an object in place |
+| [fair-windows](fair-windows.md) | Clients share a congested home by their queues, and one slow range refuses nothing early |
+| [sampled-policy](sampled-policy.md) | Only a sample of reads is put to the policy while no mirror pays |
 | [flat-waiting](flat-waiting.md) | Calls wait flat, and an overload is judged by how long they have waited |
-| [sending-thread](sending-thread.md) | A second thread writes a busy server's packets |
+| [sending-thread](sending-thread.md) | A second thread wrote a busy server's packets, until flat calls made it needless |
 | [cost-of-a-turn](cost-of-a-turn.md) | The waits of a relayed call, links that take turns, and spinning |
 | [takeovers](takeovers.md) | Followers replace a silent leader within its lease |
 | [cold-clients](cold-clients.md) | Routes in linear time, which did not mend the cold start |
@@ -110,7 +120,7 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [unlogged-losers](unlogged-losers.md) | A losing write needs no log entry |
 | [late-seconds](late-seconds.md) | What stalled loops and commits, and what a write still costs |
 | [cold-keys](cold-keys.md) | What a leaf costs that is not in the cache |
-| [store-layouts](store-layouts.md) | A plain file against differences, measured for the next format |
+| [store-layouts](store-layouts.md) | A plain file against differences, in a prototype |
 | [id-generations](id-generations.md) | Callers' request IDs in generations, and moves of ranges that have many |
 | [cost-of-a-read](cost-of-a-read.md) | Descents in turn, and what did not pay |
 | [passing-an-operation-on](passing-an-operation-on.md) | A relay's cost, and why the wire stays Protocol Buffers |
@@ -118,7 +128,10 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [event-loop](event-loop.md) | epoll against Asio and io_uring |
 | [signal](signal.md) | The one measure of load, and the price of a process's time |
 | [openings](openings.md) | Where the time of an opening goes, and what shortens it |
+| [moving-heat](moving-heat.md) | An appended tail is told from a hot range, even behind a long backlog |
+| [a-lost-zone](a-lost-zone.md) | Where a lost zone's leaders and relays go, and how soon |
 | [cold-start](cold-start.md) | Where a cold start's time goes, relays that went on leading, and a crowd that was not counted |
+| [full-relays](full-relays.md) | A client leaves a full relay by itself, and never follows a move to a silent one |
 | [busy-clients-go-direct](busy-clients-go-direct.md) | A client that fills its own packets goes past the relays |
 | [whole-queues](whole-queues.md) | A boundary inside a queue costs every `take` a visit, and the plan now counts that |
 | [small-clusters-spread](small-clusters-spread.md) | What limits six servers: leaders are gathered only where that saves many links |
@@ -136,6 +149,7 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [thousand-servers](thousand-servers.md) | What grows with the cluster |
 | [gates](gates.md) | One ordered list of all that a call may wait for at its home |
 | [flat-home](flat-home.md) | A home runs a packet's calls as one batch, and what each step gained |
+| [flat-moves](flat-moves.md) | Calls wait flat for a move, and are forwarded flat after it |
 | [applying-a-batch](applying-a-batch.md) | A replica looks up a batch's writes once, a take erases in place, and why request IDs still make slices small |
 | [scouts](scouts.md) | A scan or a take that meets empty branches has those ahead looked at all at once |
 | [sampled-trace](sampled-trace.md) | A sample of calls is traced through client, relay and home, and no clocks need agree |

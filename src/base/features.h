@@ -31,7 +31,7 @@ inline constexpr FeatureLevel kFirstFeatureLevel{0};
 inline constexpr FeatureLevel kOldestFeatureLevel{7};
 inline constexpr char kOldestRelease[] = "0.8.0";
 // The newest that this program knows.
-inline constexpr FeatureLevel kNewestFeatureLevel{9};
+inline constexpr FeatureLevel kNewestFeatureLevel{10};
 
 // The format number for files that programs below `level` must refuse. A program refuses any format
 // number above its own.
@@ -97,6 +97,13 @@ inline constexpr FeatureLevel kExactRestoreBars{8};
 // A write may have several steps, and leave intents in other groups (home/atomic/coordinator.h).
 inline constexpr FeatureLevel kAtomicWrites{4};
 
+// Such writes wait for keys in order, and share those that are contended
+// (home/atomic/joint_attempts.h).
+inline constexpr FeatureLevel kJointAttempts{10};
+
+// The step insert-any, a claim of keys apart, and a forecast for keys that do not exist yet.
+inline constexpr FeatureLevel kAbsentKeys{10};
+
 // Such a write changes several rows in place (group/row_edits.h).
 inline constexpr FeatureLevel kStepsInPlace{5};
 
@@ -124,6 +131,12 @@ inline constexpr FeatureLevel kTakesInPlace{9};
 
 // A take skips the branches that its client has found empty (client/scouts.h).
 inline constexpr FeatureLevel kScouts{9};
+
+// A step may keep its key's expiry time, or expect one (roamtree/steps.h).
+inline constexpr FeatureLevel kExpirySteps{10};
+
+// A flat lookup may ask for its leaf's stamp (client/stamped_lookups.h).
+inline constexpr FeatureLevel kStamps{10};
 
 // The request ID table has generations, is changed in place, and may take more of a slice
 // (group/id_generations.h).
@@ -153,8 +166,13 @@ inline constexpr FeatureLevel kArrivalsInStreams{7};
 // A caller may have a range spread before its traffic comes (home/move/preparer.h).
 inline constexpr FeatureLevel kForecasts{6};
 
+// A server sends on flat calls that were meant for another (home/forwarder.h).
+inline constexpr FeatureLevel kForwardedSections{10};
+
 // A large store keeps its nodes' fingerprints on disk (store/fingerprint_table.h).
 inline constexpr FeatureLevel kSavedFingerprints{6};
+// Node stores are page files, and not LMDB's (store/pages/page_file.h).
+inline constexpr FeatureLevel kPageFiles{10};
 // The files that hold room for the log are not empty (store/direct_log_files.h).
 inline constexpr FeatureLevel kPaddedRoomFiles{8};
 

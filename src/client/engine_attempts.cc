@@ -16,6 +16,8 @@ namespace {
 // those, the timeout doubles with each unanswered attempt, at most kMostDoublings times.
 constexpr int kTimeoutsBeforeDoubling = 5;
 constexpr int kMostDoublings = 2;
+// A write that has waited in vain for a key allows more time, or its repeats would slow the queue.
+constexpr int kDoublingsInAQueue = 2;
 // A chunk of a load is thousands of rows, and may queue behind many others.
 constexpr int kLoadTimeoutFactor = 5;
 // A call fetches its route again after any unanswered attempt, and once in this many refusals.
@@ -147,8 +149,9 @@ void Engine::attempt(PendingCall& pending) {
   // A cancellation has the request ID and the nonce of another call.
   const bool is_cancellation = continuation_.write().nonce() != 0;
   if (is_closing_ && !is_cancellation) return give_up(pending);
-  if (directory_.highest_level() < traits.level && pending.write.in_doubt.empty()) {
-    return finish_below_level(pending, traits.level);
+  const FeatureLevel level = walk::level_of(continuation_);
+  if (directory_.highest_level() < level && pending.write.in_doubt.empty()) {
+    return finish_below_level(pending, level);
   }
   if (!settings_.may_write && (traits.changes_state || continuation_.has_forecast())) {
     return finish(pending, Outcome::kBadInput,
@@ -187,9 +190,10 @@ void Engine::attempt(PendingCall& pending) {
                                   write.session_id().sequence(), write.nonce()});
   }
 
-  Duration attempt_timeout =
-      settings_.attempt_timeout *
-      (1 << std::clamp(pending.timeouts - kTimeoutsBeforeDoubling, 0, kMostDoublings));
+  const int doublings =
+      std::clamp(pending.timeouts - kTimeoutsBeforeDoubling,
+                 pending.contended_key.empty() ? 0 : kDoublingsInAQueue, kMostDoublings);
+  Duration attempt_timeout = settings_.attempt_timeout * (1 << doublings);
   if (walk::is_load(continuation_)) attempt_timeout *= kLoadTimeoutFactor;
   pending.awaited_since = now;
   pending.attempt_timeout = attempt_timeout;
@@ -308,14 +312,9 @@ routing::Way Engine::way_of(uint64_t call) {
   return routing::way_after(pending->timeouts, pending->refusals, pending->overloaded);
 }
 
-void Engine::learn(const pb::Route& route) {
-  const std::optional<routing::Owner> earlier = walker_.routes().find(Position{route.low()});
-  if (walker_.routes().learn(route) && earlier) shrunken_groups_.insert(earlier->group);
-}
-
 // A call whose keys have moved need not wait behind those that are still for their old group.
 void Engine::reroute_queued_calls() {
-  for (const GroupId group : std::exchange(shrunken_groups_, {})) {
+  for (const GroupId group : walker_.routes().take_shrunken_groups()) {
     const auto has_moved = [&](const Windows::Ticket& ticket) {
       if (const auto window = flat_calls_.window_for(ticket.serial)) return window->group != group;
       const PendingCall* pending = find_queued(ticket);

@@ -31,12 +31,21 @@ void Engine::give_up_unwanted(bool is_launching) {
   }
   if (!is_launching) return;
   std::vector<uint64_t> unwanted;
-  std::erase_if(polled_, [&](uint64_t serial) {
+  // Each question may start calls, which adds to the list.
+  for (size_t index = 0, count = polled_.size(); index < count; index++) {
+    const uint64_t serial = polled_[index];
     const PendingCall* pending = pending_calls_.find(serial);
-    if (pending != nullptr && pending->call->should_give_up()) unwanted.push_back(serial);
-    return pending == nullptr;
+    if (pending != nullptr ? pending->call->should_give_up() : flat_calls_.should_give_up(serial)) {
+      unwanted.push_back(serial);
+    }
+  }
+  for (const uint64_t serial : unwanted) {
+    FlatSlot* slot = pending_calls_.find_open(serial);
+    stop_waiting(slot != nullptr ? flat_calls_.inflate(*slot) : *pending_calls_.find(serial));
+  }
+  std::erase_if(polled_, [&](uint64_t serial) {
+    return pending_calls_.find(serial) == nullptr && pending_calls_.find_open(serial) == nullptr;
   });
-  for (const uint64_t serial : unwanted) stop_waiting(*pending_calls_.find(serial));
 }
 
 // However soon its callers give up, the client must come to learn of a bad server or route.
@@ -47,10 +56,18 @@ void Engine::stop_waiting(PendingCall& pending) {
 }
 
 void Engine::give_up(PendingCall& pending) {
+  const std::string contention =
+      pending.contended_key.empty()
+          ? ""
+          : fmt::format(
+                "The write waited in vain for the key \"{}\", which other writes had pinned",
+                escape(pending.contended_key));
   if (!pending.write.in_doubt.empty()) {
     return fail(pending, Outcome::kUnknown,
-                "No answer came in time, so the write may or may not have taken effect.");
+                "No answer came in time, so the write may or may not have taken effect." +
+                    (contention.empty() ? "" : ' ' + contention + '.'));
   }
+  if (!contention.empty()) return fail(pending, Outcome::kRefused, contention + "; try again.");
   if (!directory_.known()) return finish(pending, Outcome::kRefused, discovery_.failure_message());
   fail(pending, Outcome::kRefused, explain_refusal(pending.overloaded, clock_.now()));
 }

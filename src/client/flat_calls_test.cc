@@ -86,6 +86,15 @@ class Flat : public ::testing::Test {
     return keys;
   }
 
+  static uint64_t objects_made() {
+    uint64_t count = 0;
+    for (const auto& [name, hits] : Probe::counts()) {
+      if (name.starts_with("client: a flat call became an object")) count += hits;
+    }
+    return count;
+  }
+
+  const uint64_t objects_before = objects_made();
   std::vector<Result> results;
   routing::ManualClock clock;
   Random random{1};
@@ -124,6 +133,13 @@ TEST_F(Flat, BelowTheirFeatureLevelCallsAreContinuations) {
   engine.get("a", {}, keep());
   EXPECT_THAT(sent(), SizeIs(1));
   EXPECT_THAT(network.headers, IsEmpty());
+}
+
+TEST_F(Flat, ALookupGetsTheStampOfItsAnswer) {
+  engine.get_stamped("a", {}, keep());
+  answer(sent().at(0), {.value = "v", .stamp = 77});
+  EXPECT_EQ(results.at(0).value, "v");
+  EXPECT_EQ(results.at(0).count, 77);
 }
 
 TEST_F(Flat, ALoserLearnsOfTheHoldThatStoodInItsWay) {
@@ -236,16 +252,7 @@ class FullWindow : public Flat {
     first = sent();
   }
 
-  static uint64_t objects_made() {
-    uint64_t count = 0;
-    for (const auto& [name, hits] : Probe::counts()) {
-      if (name.starts_with("client: a flat call became an object")) count += hits;
-    }
-    return count;
-  }
-
   std::vector<Sent> first;
-  const uint64_t objects_before = objects_made();
 };
 
 TEST_F(FullWindow, ACallWaitsFlatAndStatesItsAge) {
@@ -291,6 +298,19 @@ TEST_F(FullWindow, ACallThatWaitsFollowsItsKey) {
   EXPECT_EQ(objects_made(), objects_before);
 }
 
+TEST_F(FullWindow, ACallThatWaitsFollowsItsKeyWhenAReplyTellsOfTheMove) {
+  engine.get("b", {}, keep());
+  engine.get("c", {}, keep());
+  engine.get("x", {}, keep());
+  sent_within(5ms);
+  pb::Reply correction;
+  *correction.mutable_route() = routing::make_route({"m", ""}, {GroupId{2}, 7});
+  reply(first[0], correction);
+  EXPECT_EQ(std::ranges::count(sent_within(5ms), 2,
+                               [](const Sent& each) { return each.continuation.group(); }),
+            1);
+}
+
 TEST_F(FullWindow, ACallThatWaitsAndIsGivenUpNeverLeaves) {
   const GivingUp::Label label{this, 1};
   engine.label_next_call(label);
@@ -301,6 +321,39 @@ TEST_F(FullWindow, ACallThatWaitsAndIsGivenUpNeverLeaves) {
   EXPECT_EQ(results.at(0).outcome, Outcome::kRefused);
   answer(first[0], {});
   EXPECT_THAT(sent_within(5ms), IsEmpty());
+}
+
+TEST_F(FullWindow, AWriteWhoseCallerMayGiveUpStaysFlatAndLetsGoOfItsFunction) {
+  const auto has_left = std::make_shared<bool>(false);
+  engine.put("b", "v", {.should_give_up = [has_left] { return *has_left; }}, keep());
+  answer(sent_within(5ms).at(0), {});
+  EXPECT_TRUE(results.at(0).ok());
+  EXPECT_EQ(objects_made(), objects_before);
+  EXPECT_EQ(has_left.use_count(), 1);
+}
+
+TEST_F(FullWindow, AWriteIsNotRepeatedOnceItsCallerHasSaidToGiveUp) {
+  bool has_left = false;
+  engine.put("b", "v", {.should_give_up = [&] { return std::exchange(has_left, false); }}, keep());
+  const Sent refused = sent_within(5ms).at(0);
+  has_left = true;
+  answer(refused, {.status = pb::Reply::OVERLOADED});
+  EXPECT_THAT(sent_within(5ms), IsEmpty());
+  EXPECT_EQ(results.at(0).outcome, Outcome::kRefused);
+}
+
+TEST_F(Flat, AWriteWhoseCallerGivesUpEndsBeforeALaterCallLeaves) {
+  bool has_left = false;
+  engine.put("a", "v", {.should_give_up = [&] { return has_left; }}, keep());
+  engine.put("b", "v", {.should_give_up = [] { return true; }}, keep());
+  EXPECT_THAT(sent(), SizeIs(1));
+  EXPECT_EQ(results.at(0).outcome, Outcome::kRefused);
+  has_left = true;
+  engine.get("a", {}, keep());
+  const std::vector<Sent> later = sent_within(2ms);
+  EXPECT_EQ(results.at(1).outcome, Outcome::kUnknown);
+  ASSERT_THAT(later, SizeIs(1));
+  EXPECT_EQ(later[0].continuation.write().kind(), pb::Write::CANCEL);
 }
 
 TEST_F(FullWindow, AWriteThatIsRefusedForOverloadIsRepeatedFlatUnderANewName) {
@@ -330,6 +383,36 @@ TEST_F(FullWindow, WritesAreNotRepeatedWhileTheirGroupAnswersLateAndInOrder) {
   EXPECT_THAT(sent_within(199ms), IsEmpty());
   EXPECT_EQ(objects_made(), objects_before);
   EXPECT_THAT(sent_within(1ms), SizeIs(1));
+}
+
+TEST_F(FullWindow, AClientsOwnStallNarrowsNothing) {
+  for (int call = 0; call < 100; call++) engine.get("b", {}, keep());
+  sent();
+  clock.elapsed += 400ms;
+  for (const Sent& attempt : first) answer(attempt, {});
+  EXPECT_THAT(sent(), SizeIs(2 * first.size()));
+}
+
+TEST_F(FullWindow, AnswersThatComeLateToAClientThatRunsDoNarrowIt) {
+  for (int call = 0; call < 100; call++) engine.get("b", {}, keep());
+  sent_within(180ms);
+  for (const Sent& attempt : first) answer(attempt, {});
+  EXPECT_LT(sent().size(), first.size());
+}
+
+TEST_F(Flat, ACallThatIsOftenRefusedStaysFlatWhileOthersAreServed) {
+  engine.get("a", {}, keep());
+  for (int refusal = 0; refusal < 10; refusal++) {
+    engine.get("b", {}, keep());
+    for (const Sent& attempt : sent_within(5ms)) {
+      const bool is_refused = attempt.continuation.key() == "a";
+      answer(attempt, {.status = is_refused ? pb::Reply::OVERLOADED : pb::Reply::DONE});
+    }
+  }
+  answer(sent_within(5ms).at(0), {});
+  EXPECT_THAT(results, SizeIs(11));
+  EXPECT_EQ(engine.counters().retries, 10);
+  EXPECT_EQ(objects_made(), objects_before);
 }
 
 TEST_F(Flat, AWriteThatALaterOneHasOvertakenIsRepeated) {

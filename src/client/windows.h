@@ -1,23 +1,26 @@
 // Congestion windows: how many attempts a client may have out at each group, and the calls that
-// wait their turn. See journal/window.md and journal/flat-waiting.md.
+// wait their turn. See journal/window.md, journal/flat-waiting.md and journal/fair-windows.md.
 //
 // An overworked server that took all it was sent would answer later than its callers wait, and
 // their retries would keep it so. Instead it marks its replies while it has a standing queue
-// (flow/signal.h). A window narrows once in each round trip that brings a mark, and doubles in one
-// that does not. So the queue forms here, where it costs nothing and can follow a range that moves.
+// (flow/signal.h). A window narrows once in each round trip that brings a mark. Just after that it
+// grows with its queue, which shares a home fairly, and otherwise it doubles in each round trip. So
+// the queue forms here, where it costs nothing and can follow a range that moves.
 // Latency alone narrows nothing, but a queue on the link counts as a mark (transit.h). Reads and
 // writes have separate windows, so that neither waits behind the other.
 //
 // What becomes of the calls that wait is judged for all windows together, since a busy cluster
 // keeps moving its ranges. It depends on the *backlog*: how much earlier the oldest call of a
-// congested window came than its newest. A burst has none, however long it takes to serve.
+// congested window came than its newest. A burst has none, however long it takes to serve. Backlogs
+// are *broad* if many of the client's calls meet one. If few do, a move can still cure them.
 //
-//  - While the backlog is brief, or the queues are no longer growing, the oldest call goes first.
+//  - While the backlog is brief, or narrow, or no longer growing, the oldest call goes first.
 //  - Otherwise there is a *surge*. The newest call goes first, since it can still be in time, until
 //    the oldest has used half of its timeout. None is refused.
 //  - Once the queues have grown so for longer than a surge lasts, there is an *overload*. The
-//    newest call goes first, and the rest are refused after a short wait, until few are. A backlog
-//    that is too long only for short timeouts is an overload only to calls with such timeouts.
+//    newest call goes first, and the rest are refused after a short wait, until few are.
+//  - A backlog that has come near its calls' timeouts is an overload too, but only to calls with
+//    such timeouts. Unless backlogs are broad, it is one only in its own window.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -104,6 +107,10 @@ class Windows {
     // When its latest answer came, and when that attempt had left.
     Instant answered_at{};
     Instant asked_at{};
+    // When an attempt last brought a result.
+    Instant served_at{};
+    // Its own backlog has come near its calls' timeouts in the present overload.
+    bool is_overloaded = false;
     Key key;
 
     bool has_room() const { return static_cast<float>(out) < width; }
@@ -159,6 +166,11 @@ class Windows {
   size_t most_queued_ = 0;
   Duration surged_for_{};
   bool is_surging_ = false;
+  // Since the last review: the attempts, and the new calls that have met a backlog.
+  uint64_t attempts_ = 0;
+  uint64_t delayed_ = 0;
+  // Whether a backlog met many of the calls at some time in the present overload.
+  bool is_overload_broad_ = false;
   // The attempts and the refusals since the overload was last judged.
   uint64_t sent_ = 0;
   uint64_t refused_ = 0;

@@ -34,19 +34,42 @@ std::string effects_of(std::string_view packed, const RowKnowledge& rows) {
   return effects;
 }
 
-// Steps that have failed only erase the ended holds that they meet, as reads of their keys do.
-std::string reads_of(std::string_view packed) {
-  std::string reads;
+// Which keys an insert-any chose depends on all its candidates, and no outcome tells.
+bool chose_among_unsure_keys(std::string_view packed, const RowKnowledge& rows) {
   for (walk::StepReader steps(packed); const std::optional<walk::StepView> step = steps.next();) {
-    walk::append_step({.kind = StepKind::kGet, .key = step->key}, reads);
+    const KeyRange key{std::string(step->key), successor_of(step->key)};
+    if (step->is_candidate() && rows.is_unsure({key})) return true;
   }
-  return reads;
+  return false;
 }
 
 group::Redo without_effect() { return {.kind = pb::Write::ATOMIC}; }
 
 group::Redo with_value(const LoggedWrite& write, std::string value) {
   return {write.kind, std::move(value), std::string(write.coordination)};
+}
+
+// Steps that have failed only erase the ended holds that they meet here, as reads of their keys do.
+// The reads pass, so they go without the decision, which would commit its intents or hold them up.
+group::Redo reads_in_place_of(const group::Group& group, const LoggedWrite& failed) {
+  pb::Decision decision;
+  if (!decision.ParseFromString(std::string(failed.coordination)) ||
+      decision.results().has_failure()) {
+    return without_effect();
+  }
+  std::set<uint32_t> in_parts;
+  for (const pb::Decision::Part& part : decision.parts()) {
+    in_parts.insert(part.steps().begin(), part.steps().end());
+  }
+  group::Redo reads = without_effect();
+  for (walk::StepReader steps(failed.value); const auto step = steps.next();) {
+    if (in_parts.contains(steps.index()) ||
+        group.owned_branches().find_served(step->key) == nullptr) {
+      continue;
+    }
+    walk::append_step({.kind = StepKind::kGet, .key = step->key}, reads.value);
+  }
+  return reads;
 }
 
 std::optional<group::VisitPlan> plan_from(const pb::WriteOutcomes::Choice& choice,
@@ -60,10 +83,9 @@ std::optional<group::VisitPlan> plan_from(const pb::WriteOutcomes::Choice& choic
   }
   if (decision.has_run()) {
     plan.inserts = decision.run().inserts();
-  } else if (plan.result.has_claimed()) {
-    const pb::Span* span = walk::span_at(travel, plan.result.claimed().span());
-    if (span == nullptr) return std::nullopt;
-    walk::append_inserts(travel, *span, plan.result.claimed().offset(), plan.inserts);
+  } else if (plan.result.has_claimed() &&
+             !walk::append_inserts(travel, plan.result.claimed(), plan.inserts)) {
+    return std::nullopt;
   }
   return plan;
 }
@@ -121,6 +143,9 @@ std::optional<GuidedWrite> guide(const group::Group& group, const pb::Command& c
   pb::WriteOutcomes::Choice choice;
   if (owned == nullptr || !choice.ParseFromString(outcome.choice)) return std::nullopt;
   const bool has_passed = outcome.kind == WriteOutcome::kPassed;
+  if (has_passed && chose_among_unsure_keys(walk::steps_of(write.kind, write.value), rows)) {
+    return std::nullopt;
+  }
   if (has_passed && walk::travels(write.kind)) return guide_visit(group, command, choice, rows);
 
   GuidedWrite guided{keys_of(write)};
@@ -131,8 +156,8 @@ std::optional<GuidedWrite> guide(const group::Group& group, const pb::Command& c
   if (!stopped_early && !(reads_rows && rows.is_unsure(guided.keys))) return guided;
 
   if (!has_passed) {
-    guided.redo = write.kind == pb::Write::ATOMIC ? with_value(write, reads_of(write.value))
-                                                  : without_effect();
+    guided.redo =
+        write.kind == pb::Write::ATOMIC ? reads_in_place_of(group, write) : without_effect();
   } else if (write.kind == pb::Write::LOAD) {
     guided.redo = with_value(write, rows_to_load(write, choice.load_end(), rows.is_lost));
   } else if (const auto steps = walk::steps_of(write.kind, write.value); !steps.empty()) {

@@ -19,6 +19,7 @@ from typing import Any
 
 import roamtree
 from record import KEYS, append, hot_spot, key_at, key_of, now, request_id
+from shop_gateway import OPERATIONS, admit_at_gateway, answer_at_gateway, has_operations
 
 Line = dict[str, Any]
 NAME, EPOCH = sys.argv[1], int(sys.argv[2])
@@ -30,6 +31,10 @@ FAILURES = {
     roamtree.Unknown: "unknown",
 }
 serials = itertools.count()
+
+
+def word_for(error: roamtree.Error) -> str:
+    return next(word for kind, word in FAILURES.items() if isinstance(error, kind))
 
 
 def ttl_of(line: Line) -> float | None:
@@ -96,17 +101,24 @@ def answer(client: roamtree.Client, call: Line, **options: Any) -> Line:
     return {}
 
 
-def attempt(client: roamtree.Client, call: Line, timeout: float, **options: Any) -> bool:
-    """Records one call, and returns whether it was answered. A write is also recorded before it is sent."""
+def attempt(client: roamtree.Client | None, call: Line, timeout: float, **options: Any) -> bool:
+    """Records one call, and returns whether it was answered. A write is also recorded before it is sent.
+
+    With no client, it goes through the gateway.
+    """
     line = call | {"note": f"{NAME} {next(serials)} {timeout}", "start": now() * 1000}
     if options:
         line["request_id"] = str(options["request_id"])
     if call["op"] not in ("get", "scan", "count"):
         append(NAME + ".history", json.dumps(line | {"outcome": "unknown"}) + "\n")
     try:
-        line |= {"outcome": "done"} | answer(client, call, timeout=timeout, **options)
+        line |= {"outcome": "done"} | (
+            answer(client, call, timeout=timeout, **options)
+            if client
+            else answer_at_gateway(call, **options)
+        )
     except roamtree.Error as error:
-        line["outcome"] = next(word for kind, word in FAILURES.items() if isinstance(error, kind))
+        line["outcome"] = word_for(error)
         if entry := getattr(error, "entry", None):
             line |= found(entry.value)
         if isinstance(error, roamtree.StepFailed):
@@ -127,6 +139,11 @@ class Sale:
         self.halls = [place + "seat/" for place in self.places[:2]]
         self.orders, self.sold = self.places[2] + "order/", self.places[3] + "sold"
         self.accounts = [place + "account" for place in self.places]
+        self.has_gateway = has_operations()
+
+    def client_for(self, call: Line) -> roamtree.Client | None:
+        takes_gateway = self.has_gateway and call["op"] in OPERATIONS and random.random() < 0.4
+        return None if takes_gateway else random.choice(self.clients)
 
     def place(self, i: int) -> str:
         while key_of(key_at(i)) != key_at(i):  # Among long keys, a short one would be out of order.
@@ -151,7 +168,8 @@ class Sale:
     def transfer(self) -> Line:
         """The accounts start absent, so their sum is always zero."""
         (payer, *payees), amount = random.sample(self.accounts, 3), random.randint(1, 40)
-        steps = [{"op": "add", "key": payer, "delta": -2 * amount, "min": -100}]
+        steps = [{"op": "add", "key": payer, "delta": -2 * amount}]
+        steps[0] |= random.choice([{}, {"min": -100}, {"min": -100}])
         steps += [{"op": "add", "key": payee, "delta": amount} for payee in payees]
         return {"op": "atomic", "steps": random.sample(steps, 3)}
 
@@ -182,11 +200,11 @@ class Sale:
             time.sleep(0.02)
             call = self.any_call()
             if call["op"] in ("get", "scan", "count") or random.random() < 0.4:
-                attempt(random.choice(self.clients), call, 3)
+                attempt(self.client_for(call), call, 3)
                 continue
             name, timeout = request_id(), short_deadline() if random.random() < 0.2 else 3
             for _ in range(8):  # Until it is answered, and sometimes again, through any client.
-                is_answered = attempt(random.choice(self.clients), call, timeout, request_id=name)
+                is_answered = attempt(self.client_for(call), call, timeout, request_id=name)
                 if is_answered and random.random() < 0.7:
                     break
                 timeout = 3
@@ -202,8 +220,35 @@ class Sale:
                 any(attempt(client, {"op": "get", "key": key}, 3) for _ in range(8))
             time.sleep(0.04)
 
+    def admit(self) -> None:
+        """Claims keys apart, within a limit. roamtree-check has no insert-any, so these have their own record."""
+        first, second, third, _ = (place.replace("~shop", "~gate") for place in self.places)
+        floors = [roamtree.Span(place + "floor/", 1, SEATS, width=2) for place in (first, second)]
+        for _ in range(CALLS_EACH // 2):
+            count, name = random.randint(1, 3), request_id()
+            limit = roamtree.Span(f"{third}cart{random.randrange(4)}/", 1, 6, width=1)
+            line: Line = {"value": str(name), "count": count}
+            timeout = short_deadline() if random.random() < 0.3 else 3
+            for _ in range(random.choice([1, 2, 8])):
+                append(NAME + ".admissions", json.dumps(line | {"outcome": "sent"}) + "\n")
+                try:
+                    if self.has_gateway and random.random() < 0.4:
+                        found = admit_at_gateway(floors, limit, count, str(name))
+                    else:
+                        won = random.choice(self.clients).claim(
+                            floors, count, str(name), apart=True, request_id=name, timeout=timeout,
+                            steps=[roamtree.steps.insert_any(limit, count, str(name))],
+                        )
+                        slots: Any = won.results[0]
+                        found = {"outcome": "done", "keys": [key.decode() for key in won.keys + slots]}
+                except roamtree.Error as error:
+                    found = {"outcome": word_for(error)}
+                append(NAME + ".admissions", json.dumps(line | found) + "\n")
+                timeout = 3
+            time.sleep(0.04)
+
     def run(self) -> None:
-        jobs: list[Callable[[], None]] = [self.buy] * BUYERS + [self.give_up_writes]
+        jobs: list[Callable[[], None]] = [self.buy] * BUYERS + [self.admit] * 2 + [self.give_up_writes]
         threads = [threading.Thread(target=job) for job in jobs]
         for thread in threads:
             thread.start()
@@ -229,6 +274,8 @@ def main() -> None:
     clients = [roamtree.Client(), roamtree.Client(policy="route")]
     if NAME == "final":
         attempt(clients[0], {"op": "scan", "from": "k", "to": "l", "final": True}, 30)
+        rows = [row for row in text_of(clients[0].scan("k", "l", timeout=30)) if "~gate" in row[0]]
+        append("final.admissions", json.dumps({"rows": rows}) + "\n")
         return
     wait_for_level_4(clients[0])
     while True:
