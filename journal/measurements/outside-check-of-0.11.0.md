@@ -1,8 +1,8 @@
 # The outside check of 0.11.0
 
-**Result.** In 16 runs that passed, nothing was lost and no answer was wrong. Two others failed, both by a fault of the check.
-Ten of them were made by `all`, in two parts, with 9.6 million calls under 367 faults. Both parts exited with 0: 86 promises held, and 24 were not exercised. The control and the falsified answers failed, as they must.
-**`all` was not run whole,** and nothing was run on a commit later than f46d00db. The machine had a load of 20 to 77.
+**Result.** In 21 runs that passed, nothing was lost and no answer was wrong. Two others failed, both by a fault of the check.
+Fifteen of them were made by `all`, in four parts, with 15.5 million calls under 475 faults. Each part exited with 0: 90 promises held, and 20 were not exercised. The control and the falsified answers failed, as they must.
+**`all` was not run whole,** and the last five runs were of 80e43467. Since then the product has changed only in how `prepare` retries. The machine had a load of 20 to 77.
 Somebody who wrote none of the page files, the purchases, the gateway or the changes to calls made the runs, and read those changes.
 
 | Run | Commit | Seed | Calls | Faults |
@@ -17,6 +17,15 @@ Somebody who wrote none of the page files, the purchases, the gateway or the cha
 | `five-relayed` | f46d00db | 829942 | 940,247 | 72 |
 | `zones` | f46d00db | 212188 | 1,622,321 | 52 |
 | An upgrade from 0.8.0, with TLS | f46d00db | 837774 | 343,760 | 13 |
+| `damage` | 80e43467 | 592170 | 2,076,191 | 26 |
+| `cold` | 80e43467 | 377331 | 789,414 | 56 |
+| An upgrade from 0.8.0 | 80e43467 | 539828 | 339,312 | 13 |
+| `conversion`, from 0.8.0 | 80e43467 | 193576 | 259,022 | 3 |
+| `twins` | 80e43467 | 742646 | 2,370,944 | 10 |
+
+Not run: `sleepers`, `lasting`, `resized`, `limits`, `single`, `five`, `three`, `clocks`, `lying-clocks`, `restores`, `no-daemon` and `large`. So no run had a wrong clock.
+
+The seven reproductions of slow disks, system limits, shared keys and a greedy client, P1 to P7, pass on 80e43467.
 
 Six single runs came earlier, at 3,000 calls a second. With page files alone (b03ee6f5): `damage` with full disks and failing syncs 61641, `cold` 912041, `rescue` 236162, the upgrade 553085 and `conversion` 889427. With forwarded flat calls: relays and `storm` 246267.
 
