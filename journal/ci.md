@@ -195,3 +195,13 @@ All were on a machine with a load of 80 to 150.
 
 With the machine to itself, the next whole run failed 7 seeds, all from [one new wait](bugs/F10-disks-of-different-ages-and-unnamed-stores.md), and was stopped. Without that wait the whole passed on 4fdc7e07, in 1,302 s and 599 CPU minutes, from a partly warm cache.
 The stories under the address sanitizer take 176 of those minutes, and end last.
+
+## At release 0.11.0
+
+| Run | Cache | Seconds | CPU minutes | Result |
+|---|---|---|---|---|
+| 22332d3d | Cold, but for most of the plain build | 1,855 | 848 | A unit test kept a pointer across a sweep, and a journal entry was missing |
+| 80e43467 | Warm | Stopped | | Two tests of real processes that had passed before: [a `prepare` said no](absent-keys.md#a-prepare-that-said-no-on-a-healthy-cluster), and a full disk gave the other of two right warnings, as it did in about half of later runs |
+| d14cbdd0 | Warm | 1,239 | 569 | Passed |
+
+Both times miss their limits, of 25 and 15 minutes. The tests of real processes take 15 minutes one after another, and the stories under the address sanitizer 176 CPU minutes.

@@ -102,3 +102,6 @@ The whole row, for 65 s, on a machine that ran nothing else. The builds took tur
 
 The medians differ by 2.7 times. But the first search for 22332d3d found nothing: its first step, of 800,000 just after the load, had a median over 50 ms, and its second failed 9,600 calls.
 The search does not descend below its first step, so what that cluster bore is unknown. The cause was not traced.
+
+With `--workload uniform` and long runs of only 20 s, 9b24df91 bore 84,000 and 88,000, and 22332d3d bore 249,000 and 276,000.
+The second search of 22332d3d was cut off by a time limit, at 243,000 or less. It left a server running, which spoilt the third run of 9b24df91.
