@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstdlib>
-#include <utility>
 
 namespace roamtree::balance {
 namespace {
@@ -17,12 +16,6 @@ constexpr int kPassesByChance = 2;
 // most. Heat that has passed once more by chance is then soon free again.
 constexpr Duration kPatiencePerPass = 100ms;
 constexpr int kMostPasses = 22;
-// A branch swells if it grows by so many slices within one quick pass. One that has never moved may
-// hold an opening, which also adds rows, and must be dealt out first.
-constexpr float kSlicesOfSwelling = 2;
-constexpr float kSlicesOfSwellingUnmoved = 8;
-// No backlog is so long that a tail would take longer over a pass.
-constexpr Duration kPatienceWithSwelling = 3s;
 // Less needs no relief, and its few samples would often pass by chance.
 constexpr float kLeastFollowedWork = 0.1F;
 
@@ -43,44 +36,28 @@ absl::btree_map<GroupId, const Situation::Branch*> busiest_branches(const Situat
 
 }  // namespace
 
-bool MovingHeat::Track::has_passed_often() const { return std::abs(passes) > kPassesByChance; }
-
-void MovingHeat::Track::weigh(const Situation::Branch& branch, float slice_pages) {
-  const float before = std::exchange(pages, branch.pages);
-  if (!branch.range.contains(middle)) {
-    swelling = Swelling::kNone;
-    return;
-  }
-  growth += std::max(0.0F, pages - before);
-  const float slices = branch.is_loose ? kSlicesOfSwelling : kSlicesOfSwellingUnmoved;
-  if (swelling == Swelling::kNone && growth > slices * slice_pages) swelling = Swelling::kSeen;
-}
+bool MovingHeat::Track::is_moving() const { return std::abs(passes) > kPassesByChance; }
 
 void MovingHeat::Track::follow(const Heat& heat, const KeyRange& range, Instant now) {
   const auto is_left = [&](const KeyRange& behind) {
     return heat.work_within(behind) < kShareLeftBehind * heat.work_within(range);
   };
   const std::string& present = heat.middle_of(range);
-  const bool is_late = has_passed_often() && (start < present) == (present < middle);
+  const bool is_late = is_moving() && (start < present) == (present < middle);
   if (!range.contains(middle)) {
     passes = 0;
   } else if (!is_late && is_left({range.low, successor_of(middle)})) {
     passes = std::clamp(passes + 1, 1, kMostPasses);
   } else if (!is_late && is_left({middle, range.high})) {
     passes = std::clamp(passes - 1, -kMostPasses, -1);
-  } else if (swelling == Swelling::kSeen && now - since <= kPatienceWithSwelling) {
-    return;
   } else if (now - since > std::max(kQuickPass, patience_after(passes))) {
     passes = 0;
-    if (swelling == Swelling::kSeen) swelling = Swelling::kInPlace;
   } else {
     if (now - since > patience_after(passes))
       passes = std::clamp(passes, -kPassesByChance, kPassesByChance);
     return;
   }
-  if (passes != 0 && swelling == Swelling::kInPlace) swelling = Swelling::kNone;
   if (std::abs(passes) <= 1) start = middle;
-  growth = 0;
   middle = present;
   since = now;
 }
@@ -88,15 +65,11 @@ void MovingHeat::Track::follow(const Heat& heat, const KeyRange& range, Instant 
 void MovingHeat::note(const Situation& situation, Instant now) {
   for (const auto& [group, branch] : busiest_branches(situation)) {
     const auto [track, is_new] =
-        tracks_.try_emplace(group, Track{.middle = situation.heat.middle_of(branch->range),
-                                         .since = now,
-                                         .pages = branch->pages});
-    if (is_new) continue;
-    track->second.weigh(*branch, situation.slice_pages);
-    track->second.follow(situation.heat, branch->range, now);
+        tracks_.try_emplace(group, Track{situation.heat.middle_of(branch->range), now});
+    if (!is_new) track->second.follow(situation.heat, branch->range, now);
   }
   absl::erase_if(tracks_, [&](const auto& track) {
-    return now - track.second.since > kPatienceWithSwelling + kQuickPass;
+    return now - track.second.since > patience_after(kMostPasses);
   });
 }
 

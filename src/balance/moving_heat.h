@@ -5,11 +5,7 @@
 // spread over the keys of a second or more, and look like a hot range that stays. So this remembers
 // the middle of each group's heat, and notes when nearly all of the heat has passed it. Heat that
 // has done so three times running, quickly and in one direction, is *moving* for as long as it goes
-// on.
-//
-// A home that is given a tail with its backlog sees no quick pass. But it sees the branch grow, far
-// beyond what was moved. So the heat of a branch that *swells* is moving until it has stood still.
-// See journal/moving-heat.md.
+// on. See journal/moving-heat.md.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -37,16 +33,9 @@ class MovingHeat {
     int passes = 0;
     // Its middle before the first of those. Calls that are late fall between the two.
     std::string start;
-    // The branch's size in the last round, and how much it has grown since the middle was taken.
-    float pages = 0;
-    float growth = 0;
-    enum class Swelling { kNone, kSeen, kInPlace };
-    Swelling swelling = Swelling::kNone;
 
-    void weigh(const Situation::Branch& branch, float slice_pages);
     void follow(const Heat& heat, const KeyRange& range, Instant now);
-    bool has_passed_often() const;
-    bool is_moving() const { return has_passed_often() || swelling == Swelling::kSeen; }
+    bool is_moving() const;
   };
 
   absl::btree_map<GroupId, Track> tracks_;

@@ -21,8 +21,7 @@ class MovingHeatTest : public testing::Test {
     constexpr int kSamples = 200;
     int open = 0;
     for (int round = 0; round < length / kRound; round++) {
-      branch.pages += pages_per_round;
-      Situation situation{.branches = {branch}, .pieces = {{}}, .slice_pages = 64};
+      Situation situation{.branches = {{.group = kFirstGroup}}, .pieces = {{}}};
       for (int sample = 0; sample < kSamples; sample++, now += kRound / kSamples) {
         situation.heat.add(fmt::format("{:09}", traffic(now.time_since_epoch() / 1ms)),
                            1.0F / kSamples);
@@ -41,8 +40,6 @@ class MovingHeatTest : public testing::Test {
 
   Random random{1};
   Instant now{};
-  Situation::Branch branch{.group = kFirstGroup};
-  float pages_per_round = 0;
   MovingHeat moving_heat;
 };
 
@@ -57,21 +54,6 @@ TEST_F(MovingHeatTest, SoIsOneThatGrowsDownwards) {
   const Traffic down = [&](uint64_t ms) { return 100'000 - ms + random.below(20 + ms / 5); };
   share_of_rounds_open(150ms, down);
   EXPECT_EQ(share_of_rounds_open(10s, down), 0);
-}
-
-TEST_F(MovingHeatTest, ATailThatArrivesWithALongBacklogIsKnownByItsGrowth) {
-  branch.is_loose = true;
-  pages_per_round = 90;
-  const Traffic up = [&](uint64_t ms) { return 100'000 + ms - random.below(4000); };
-  share_of_rounds_open(60ms, up);
-  EXPECT_EQ(share_of_rounds_open(20s, up), 0);
-}
-
-TEST_F(MovingHeatTest, AnOpeningThatAddsRowsIsFreeAtFirstAndARangeThatFillsIsFreeAgainLater) {
-  pages_per_round = 90;
-  EXPECT_EQ(share_of_rounds_open(150ms, staying_at(0)), 1);
-  share_of_rounds_open(3s, staying_at(0));
-  EXPECT_EQ(share_of_rounds_open(10s, staying_at(0)), 1);
 }
 
 TEST_F(MovingHeatTest, ARoundOfLateCallsIsStillTheTailButAnOpeningBehindItIsNot) {
