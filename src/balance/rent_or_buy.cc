@@ -1,19 +1,9 @@
 #include "balance/rent_or_buy.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 namespace roamtree::balance {
-namespace {
-
-// A load has been borne once its mean over the first time has come within the second figure of it.
-constexpr float kBearingSeconds = 0.7F;
-constexpr float kNoiseOfLoad = 0.07F;
-// Such a load is given away only by a server that has this share of the usual spare time, or less.
-constexpr float kSettledShareOfSpare = 0.25F;
-
-}  // namespace
 
 std::vector<Move> RentOrBuy::decide(const Situation& situation, Duration round) {
   const auto seconds = static_cast<float>(round / 1.0s);
@@ -26,21 +16,9 @@ void RentOrBuy::end_trial() {
   on_trial_.clear();
 }
 
-// A load that lies just short of being given away would cross that line by its noise, sooner or
-// later. So in a busy cluster the line is further off for one that has been borne.
-bool RentOrBuy::has_settled(const Situation& situation, float seconds) {
-  const float load = situation.self().load;
-  const bool has_risen = load > borne_ + kNoiseOfLoad;
-  borne_ = std::lerp(borne_, std::min(load, 1.0F), -std::expm1(-seconds / kBearingSeconds));
-  return !has_risen && situation.typical.load > settings_.comfortable_load &&
-         load > settings_.comfortable_load &&
-         1 - load > kSettledShareOfSpare * std::max(0.0F, 1 - situation.typical.load);
-}
-
 // A plan that has paid shows that the heat stays where it is. The latest plan is then the one that
 // is carried out, since it knows the loads best.
 std::vector<Move> RentOrBuy::decide_spread(const Situation& situation, float seconds) {
-  if (has_settled(situation, seconds) && on_trial_.empty()) return {};
   std::vector<Move> fresh = spread(situation, settings_);
   saved_ += seconds * saving_of(on_trial_, situation, settings_);
   could_have_saved_ += seconds * saving_of(fresh, situation, settings_);

@@ -24,7 +24,6 @@ class RentOrBuy {
 
  private:
   std::vector<Move> decide_spread(const Situation& situation, float seconds);
-  bool has_settled(const Situation& situation, float seconds);
   std::vector<Move> decide_joins(const Situation& situation, float seconds);
 
   const PlanSettings& settings_;
@@ -33,8 +32,6 @@ class RentOrBuy {
   std::vector<Move> on_trial_;
   float saved_ = 0;
   float could_have_saved_ = 0;
-  // The server's load, as a mean over the last second or so.
-  float borne_ = 0;
   // What joining each branch would have saved, by its low end.
   absl::btree_map<std::string, float> saved_by_joining_;
   float seconds_until_tidying_ = 0;
