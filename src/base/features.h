@@ -31,7 +31,7 @@ inline constexpr FeatureLevel kFirstFeatureLevel{0};
 inline constexpr FeatureLevel kOldestFeatureLevel{7};
 inline constexpr char kOldestRelease[] = "0.8.0";
 // The newest that this program knows.
-inline constexpr FeatureLevel kNewestFeatureLevel{10};
+inline constexpr FeatureLevel kNewestFeatureLevel{11};
 
 // The format number for files that programs below `level` must refuse. A program refuses any format
 // number above its own.
@@ -141,6 +141,9 @@ inline constexpr FeatureLevel kStamps{10};
 // The request ID table has generations, is changed in place, and may take more of a slice
 // (group/id_generations.h).
 inline constexpr FeatureLevel kIdGenerations{5};
+
+// Hot keys may move without the records of their request IDs (group/former_owners.h).
+inline constexpr FeatureLevel kFormerOwners{11};
 
 // A group logs anchors for its members' steady clocks, and goes by those (group/group_time.h).
 inline constexpr FeatureLevel kAnchoredTime{4};

@@ -182,7 +182,9 @@ bool Group::has_holds() const {
 }
 
 bool Group::has_old_records(uint64_t now_ms) const {
-  return retry_records_.has_old(now_ms, time_.horizon_at(now_ms));
+  const uint64_t horizon_ms = time_.horizon_at(now_ms);
+  return retry_records_.has_old(now_ms, horizon_ms) ||
+         retry_records_.former_owners().has_any_through(horizon_ms, id_);
 }
 
 bool Group::may_be_filled_by_records_ahead() const {
@@ -204,7 +206,8 @@ bool Group::run(const pb::Command& command, tree::Edit& edit, ApplyResult& apply
     case pb::Command::kEndMove:
       return is_frozen() || end_move(command.end_move(), edit);
     case pb::Command::kClose:
-      is_closed_ |= id_ > kFirstGroup && !is_frozen() && owned_branches_.all().empty();
+      is_closed_ |=
+          id_ > kFirstGroup && !is_frozen() && owned_branches_.all().empty() && !has_left_records();
       return true;
     case pb::Command::kForgottenMove:
       if (has_forgotten(GroupId{command.forgotten_move().target()},
@@ -360,14 +363,21 @@ bool Group::seal(const pb::Command::Seal& seal, tree::Edit& edit) {
   const KeyRange range{seal.low(), seal.high()};
   if (!is_movable(range)) return true;
   untouched_slices_.note_seal(range);
-  const std::optional<bool> fit = retry_records_.fit_in_slice(edit, range, seal.max_pages());
+  const std::optional<bool> fit = seal.leaves_records()
+                                      ? retry_records_.may_stay_behind(range, time_.now_ms())
+                                      : retry_records_.fit_in_slice(edit, range, seal.max_pages());
   if (!fit.has_value()) return false;
   if (!*fit || !intents_.fit_in_slice(range)) return true;
   const GroupId target{seal.target()};
   if (owned_branches_.partner(target).sealed) return true;
   if (!owned_branches_.seal(edit, seal)) return false;
-  if (level_ >= kMoveClocks && owned_branches_.partner(target).sealed)
-    move_clock_.note_seal(target);
+  if (!owned_branches_.partner(target).sealed) return true;
+  if (level_ >= kMoveClocks) move_clock_.note_seal(target);
+  if (seal.leaves_records()) {
+    RT_REACHED("move: a slice left its retry records behind");
+    retry_records_.former_owners().add(range, id_, *request_id_table().newest_ms(time_.now_ms()),
+                                       owned_branches_.find(Position{range.low})->epoch + 1);
+  }
   return true;
 }
 
@@ -411,6 +421,9 @@ bool Group::adopt(const pb::Command::Adopt& adoption, tree::Edit& edit) {
   stream_.note_arrival(range);
   marks_.pass(slice.last_mark(), may_be_marked());
   retry_records_.commit_import(records, std::move(*request_id_table));
+  if (!planted(Bug::kDropRetryRecordsInMove)) {
+    retry_records_.former_owners().import_from(slice.former_owners(), id_);
+  }
   if (slice.retention_ms() != 0) {
     config_.set_retention_ms(std::min(retention_ms(), slice.retention_ms()));
   }
@@ -433,14 +446,21 @@ bool Group::end_move(const pb::Command::EndMove& end, tree::Edit& edit) {
   const Partner& partner = owned_branches_.partner(target);
   if (!partner.sealed || partner.last_sent != end.outcome().number()) return true;
   const KeyRange range = *partner.sealed;
+  FormerOwners& former_owners = retry_records_.former_owners();
   if (!end.outcome().has_route()) {
     if (!owned_branches_.unseal(edit, target)) return false;
+    former_owners.forget(range, id_);
     if (level_ >= kMoveClocks) move_clock_.note_refusal(target, range);
     return true;
   }
 
   if (!edit.drop(owned_branches_.find(Position{range.low})->branch)) return false;
-  if (!retry_records_.forget(edit, {&range, 1})) return false;
+  if (former_owners.lists(id_, range)) {
+    retry_records_.forget_sessions(range);
+  } else if (!retry_records_.forget(edit, {&range, 1})) {
+    return false;
+  }
+  former_owners.forget(range);
   RT_REACHED("home: a move was finished");
   intents_.forget(range);
   fences_.forget(range);
@@ -454,6 +474,7 @@ bool Group::end_move(const pb::Command::EndMove& end, tree::Edit& edit) {
 bool Group::purge(tree::Edit& edit) {
   std::vector<uint64_t> dropped_ahead;
   if (!retry_records_.purge(edit, time_.now_ms(), time_.horizon_ms(), dropped_ahead)) return false;
+  retry_records_.former_owners().forget_through(time_.horizon_ms(), id_);
   time_.bar_dropped(dropped_ahead);
   time_.drop_old_bars();
   return true;
@@ -578,6 +599,10 @@ bool Group::settle(const pb::Settlement& settlement, tree::Edit& edit) {
   if (!dropped) return false;
   if (!retry_records_.forget(edit, routing::to_ranges(settlement.given_up()))) return false;
   for (const KeyRange& range : routing::to_ranges(settlement.given_up())) intents_.forget(range);
+  for (const FormerOwners::Entry& former : retry_records_.former_owners().all()) {
+    if (former.group != id_) time_.bar_used_through(former.keys, former.newest_ms);
+  }
+  retry_records_.former_owners() = {};
   owned_branches_ = std::move(owned_branches);
   rows_ -= *dropped;
   untouched_slices_.clear();

@@ -78,6 +78,15 @@ class Group {
   bool would_answer_unrun(const LoggedWrite& write) const {
     return applier_.would_answer_unrun(write);
   }
+  // What this group, as a former owner of the write's key, has of its ID. Nothing if a node is
+  // missing.
+  std::optional<pb::Findings> find_left_record(const LoggedWrite& write) const {
+    return applier_.find_left_record(write);
+  }
+  // Other groups may ask for such records, so the group cannot be closed.
+  bool has_left_records() const {
+    return level_ >= kFormerOwners && owned_branches_.all().empty() && !request_id_table().empty();
+  }
   // Whether those of the packed steps whose keys the group serves would fail at this time.
   bool would_fail(std::string_view steps, uint64_t now_ms) const {
     return applier_.would_fail(steps, now_ms);

@@ -141,6 +141,10 @@ class GroupTime {
   void reset(uint64_t now_ms);
   // Bars every used date for every key. Call it when the group has dropped all its retry records.
   void bar_all_used() { bar(KeyRange{}, used_); }
+  // The same up to one date, for keys whose records are out of reach.
+  void bar_used_through(KeyRange keys, uint64_t date_ms) {
+    bar(std::move(keys), used_.through(date_ms));
+  }
   // Bars these dates for every key.
   void bar_dropped(const std::vector<uint64_t>& dates_ms);
   // Whether an ID has been run, here or in a slice's source, that would be too far ahead now.

@@ -181,6 +181,17 @@ bool IdGenerations::add(tree::Edit& edit, std::span<const tree::Row> rows, Featu
   return true;
 }
 
+std::optional<uint64_t> IdGenerations::newest_ms(uint64_t now_ms) const {
+  const uint64_t newest_ms = std::max(closed_newest_ms_, generations_.back().newest_ms);
+  return newest_ms <= now_ms + kMostLeadMs ? std::optional(newest_ms) : std::nullopt;
+}
+
+bool IdGenerations::empty() const {
+  return std::ranges::all_of(generations_, [](const Generation& generation) {
+    return generation.branch.summary.earliest_expiry == tree::kNoExpiry;
+  });
+}
+
 void IdGenerations::close_if_large(tree::Edit& edit, uint64_t now_ms) {
   const Generation& open = generations_.back();
   const bool is_ahead = open.newest_ms != kUnknownDate && open.newest_ms > now_ms + kMostLeadMs;

@@ -57,6 +57,9 @@ class IdGenerations {
   // group's time.
   [[nodiscard]] bool add(tree::Edit& edit, std::span<const tree::Row> rows, FeatureLevel level,
                          uint64_t now_ms, const Foresight* seen = nullptr);
+  // The latest date of any ID here. Nothing if that is unknown, or well ahead of `now_ms`.
+  std::optional<uint64_t> newest_ms(uint64_t now_ms) const;
+  bool empty() const;
   // The root of the generation that takes new rows.
   NodeId open_root() const { return generations_.back().branch.root; }
 

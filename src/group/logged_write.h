@@ -56,6 +56,7 @@ struct LoggedWrite {
   uint64_t fence = 0;
   std::string_view next_key;
   std::string_view coordination;
+  std::string_view findings;
   // Null unless the write is versioned.
   const pb::NodeVersion* leaf_version = nullptr;
   // The leaf in which the home found the key's place, if any. It spares the replicas their

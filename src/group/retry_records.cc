@@ -70,11 +70,13 @@ bool has_room_in_request_id_table(Usage request_id_table, uint64_t value_bytes) 
 void RetryRecords::save(pb::SavedGroup& saved) const {
   sessions_.export_to(*saved.mutable_sessions(), KeyRange{});
   table_.save(saved);
+  former_owners_.export_to(*saved.mutable_former_owners(), KeyRange{});
 }
 
 void RetryRecords::restore(const pb::SavedGroup& saved) {
   sessions_.import_from(saved.sessions());
   table_.restore(saved);
+  former_owners_.import_from(saved.former_owners(), /*own=*/kTopGroup);
 }
 
 Usage RetryRecords::session_usage() const {
@@ -241,9 +243,15 @@ std::optional<bool> RetryRecords::fit_in_slice(tree::NodeSource& nodes, const Ke
   return table_.fits(nodes, keys, pages_in_slice(max_pages));
 }
 
+bool RetryRecords::may_stay_behind(const KeyRange& keys, uint64_t now_ms) const {
+  return level_ >= kFormerOwners && table_.newest_ms(now_ms) && former_owners_.has_room_at(keys) &&
+         sessions_.export_bytes(keys) <= session_usage().limit / kSlicesPerSessionBound;
+}
+
 bool RetryRecords::has_room_for(const pb::Slice& slice) const {
   if (!is_bounded()) return true;
-  return (slice.sessions().empty() || new_session_usage().free() > 0) &&
+  return former_owners_.has_room_for(slice.former_owners()) &&
+         (slice.sessions().empty() || new_session_usage().free() > 0) &&
          (slice.request_id_table_rows().empty() || request_id_table_usage().free() > 0);
 }
 

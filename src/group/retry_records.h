@@ -3,8 +3,8 @@
 // A client that gets no reply cannot tell whether its write was applied, so it sends the write
 // again. Every attempt carries the same *request ID*. The log entry that applies a write also
 // stores its result as a *retry record*. A later attempt finds the record, and gets the same result
-// without being run. Records are replicated state and move with their keys, so they survive a
-// restart, a change of leader and a move to another group.
+// without being run. Records are replicated state, so they survive a restart and a change of
+// leader. They move with their keys, or else the new owner asks for them (former_owners.h).
 //
 // A write whose condition fails needs its record too. Its client cannot know that no other attempt
 // will come, since its machine may have been cloned while the write was under way.
@@ -67,6 +67,7 @@
 #include <vector>
 
 #include "base/features.h"
+#include "group/former_owners.h"
 #include "group/id_generations.h"
 #include "group/sessions.h"
 #include "proto/group.pb.h"
@@ -122,6 +123,8 @@ class RetryRecords {
 
   const Sessions& sessions() const { return sessions_; }
   const IdGenerations& request_id_table() const { return table_; }
+  const FormerOwners& former_owners() const { return former_owners_; }
+  FormerOwners& former_owners() { return former_owners_; }
   Usage session_usage() const;
   // The same, with the limit that holds for sessions which the group does not know yet.
   Usage new_session_usage() const;
@@ -157,6 +160,8 @@ class RetryRecords {
   // Whether the records of these keys are few enough to travel in one slice.
   std::optional<bool> fit_in_slice(tree::NodeSource& nodes, const KeyRange& keys,
                                    uint64_t max_pages) const;
+  // Whether they may move without the records of callers' IDs. `now_ms` is the group's time.
+  bool may_stay_behind(const KeyRange& keys, uint64_t now_ms) const;
   // One slice may take the group past its bounds for new records, but then no other slice with
   // records follows it.
   bool has_room_for(const pb::Slice& slice) const;
@@ -166,6 +171,8 @@ class RetryRecords {
   void commit_import(const pb::Slice& slice, IdGenerations table);
   // Drops the records of keys that have left the group.
   [[nodiscard]] bool forget(tree::Edit& edit, std::span<const KeyRange> ranges);
+  // The same if the records of callers' IDs stay behind.
+  void forget_sessions(const KeyRange& keys) { sessions_.forget_records(keys); }
 
   // Age. The two times are the group's (group_time.h).
 
@@ -198,6 +205,7 @@ class RetryRecords {
   const FeatureLevel& level_;
   Sessions sessions_;
   IdGenerations table_;
+  FormerOwners former_owners_;
   // The rows of the latest record, which its edit points into.
   std::vector<std::string> row_keys_;
   std::vector<std::string> row_values_;

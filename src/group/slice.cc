@@ -15,23 +15,30 @@ constexpr size_t kMaxSliceBytes = kMaxPacketBytes - (64 << 10);
 
 }  // namespace
 
-std::optional<KeyRange> measure_slice(const Group& group, tree::NodeSource& nodes,
-                                      const KeyRange& range, uint64_t pages) {
+std::optional<KeyRange> measure_rows(const Group& group, tree::NodeSource& nodes,
+                                     const KeyRange& range, uint64_t pages) {
   const OwnedBranch& owned = *group.owned_branches().find(Position{range.low});
   const auto by_rows = tree::key_pages_away(nodes, owned.branch, Position{range.low}, pages);
+  if (!by_rows) return std::nullopt;
+  return KeyRange{range.low, std::string(lower_high(range.high, *by_rows))};
+}
+
+std::optional<KeyRange> measure_slice(const Group& group, tree::NodeSource& nodes,
+                                      const KeyRange& range, uint64_t pages) {
+  const std::optional<KeyRange> by_rows = measure_rows(group, nodes, range, pages);
   const auto by_records = group.retry_records().end_of_slice(nodes, range.low, pages);
   if (!by_rows || !by_records) return std::nullopt;
-  return KeyRange{range.low,
-                  std::string(lower_high(range.high, lower_high(*by_rows, *by_records)))};
+  return KeyRange{range.low, std::string(lower_high(by_rows->high, *by_records))};
 }
 
 std::optional<PackedSlice> pack_contents(const Group& group, tree::NodeSource& nodes,
-                                         const KeyRange& range) {
+                                         const KeyRange& range, bool leaves_records) {
   const OwnedBranch& owned = *group.owned_branches().find(Position{range.low});
   PackedSlice packed;
   pb::Slice& slice = packed.slice;
   const auto rows = tree::pack_rows(nodes, owned.branch, range, *slice.mutable_rows());
   const bool has_records =
+      leaves_records ||
       group.request_id_table().pack(nodes, range, *slice.mutable_request_id_table_rows());
   if (!rows || !has_records) return std::nullopt;
 
@@ -44,7 +51,9 @@ std::optional<PackedSlice> pack_contents(const Group& group, tree::NodeSource& n
 
 std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& nodes,
                                       const KeyRange& range) {
-  std::optional<PackedSlice> packed = pack_contents(group, nodes, range);
+  const FormerOwners& former_owners = group.retry_records().former_owners();
+  std::optional<PackedSlice> packed =
+      pack_contents(group, nodes, range, former_owners.lists(group.id(), range));
   if (!packed) return std::nullopt;
   const OwnedBranch& owned = *group.owned_branches().find(Position{range.low});
   pb::Slice& slice = packed->slice;
@@ -62,6 +71,7 @@ std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& node
   group.given_ends().export_to(slice);
   slice.set_retention_ms(group.retention_ms());
   group.sessions().export_to(*slice.mutable_sessions(), range);
+  former_owners.export_to(*slice.mutable_former_owners(), range);
   group.stream().export_to(slice);
   group.fences().export_to(slice, range);
   return packed;
@@ -105,7 +115,11 @@ bool has_holds(const pb::Slice& slice) {
 }
 
 bool is_well_formed(const pb::Slice& slice) {
-  return slice.ByteSizeLong() <= kMaxSliceBytes && is_movable({slice.low(), slice.high()}) &&
+  const auto is_sound = [](const pb::FormerOwner& former) {
+    return is_movable({former.low(), former.high()}) && GroupId{former.group()} != kTopGroup;
+  };
+  return std::ranges::all_of(slice.former_owners(), is_sound) &&
+         slice.ByteSizeLong() <= kMaxSliceBytes && is_movable({slice.low(), slice.high()}) &&
          tree::count_sorted_rows(slice.rows()) &&
          tree::count_sorted_rows(slice.request_id_table_rows()) &&
          is_well_formed(slice.intents(), {slice.low(), slice.high()});

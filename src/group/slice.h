@@ -14,6 +14,9 @@ namespace roamtree::group {
 // result is empty (low == high, and not "") if the first key's retry records alone are too large.
 std::optional<KeyRange> measure_slice(const Group& group, tree::NodeSource& nodes,
                                       const KeyRange& range, uint64_t pages);
+// The same for a slice that leaves the request ID table behind (former_owners.h).
+std::optional<KeyRange> measure_rows(const Group& group, tree::NodeSource& nodes,
+                                     const KeyRange& range, uint64_t pages);
 
 struct PackedSlice {
   pb::Slice slice;
@@ -26,7 +29,7 @@ std::optional<PackedSlice> pack_slice(const Group& group, tree::NodeSource& node
 // Only its rows, their records of callers' IDs and their pins, which is enough to load its nodes
 // and for `has_holds`. With many clients, the sessions take far longer to pack than these.
 std::optional<PackedSlice> pack_contents(const Group& group, tree::NodeSource& nodes,
-                                         const KeyRange& range);
+                                         const KeyRange& range, bool leaves_records);
 
 // A slice that holds all the group's retry records, and nothing else.
 std::optional<pb::Slice> pack_retry_records(const Group& group, tree::NodeSource& nodes);

@@ -370,19 +370,74 @@ bool WriteApplier::would_answer_unrun(const LoggedWrite& write) const {
   return check_request_id(write, ignored) == IdCheck::kAnswered;
 }
 
+std::optional<pb::Findings> WriteApplier::find_left_record(const LoggedWrite& write) const {
+  pb::Findings findings;
+  pb::WriteResult result;
+  const RetryRecords::Lookup lookup = retry_records_.find(nodes_, write, result);
+  const std::optional<bool> is_cancelled = retry_records_.is_cancelled(nodes_, write);
+  if (lookup == RetryRecords::Lookup::kNodeMissing || !is_cancelled) return std::nullopt;
+  findings.set_is_cancelled(*is_cancelled);
+  if (lookup == RetryRecords::Lookup::kFound) {
+    findings.set_kind(pb::Findings::FOUND);
+    if (result.expiry_ms() != tree::kNoExpiry) {
+      result.set_total_shift_ms(static_cast<int64_t>(
+          static_cast<uint64_t>(result.total_shift_ms()) - hold_shift_.total_ms()));
+    }
+    *findings.mutable_result() = std::move(result);
+  } else if (lookup == RetryRecords::Lookup::kIdReused) {
+    findings.set_kind(pb::Findings::ID_REUSED);
+  } else if (lookup == RetryRecords::Lookup::kPartlyDropped ||
+             time_.is_too_old(write.key, request_date_ms(write))) {
+    findings.set_kind(pb::Findings::MAY_BE_DROPPED);
+  }
+  return findings;
+}
+
+RetryRecords::Lookup WriteApplier::with_findings(RetryRecords::Lookup own,
+                                                 const pb::Findings& findings,
+                                                 pb::WriteResult& result) {
+  using enum RetryRecords::Lookup;
+  if (own != kAbsent && own != kCancelled) return own;
+  switch (findings.kind()) {
+    case pb::Findings::ABSENT:
+      return findings.is_cancelled() ? kCancelled : own;
+    case pb::Findings::FOUND:
+      RT_REACHED("move: a retry was answered from a former owner's record");
+      result = findings.result();
+      return kFound;
+    case pb::Findings::ID_REUSED:
+      return kIdReused;
+    default:
+      return kPartlyDropped;
+  }
+}
+
 // Answers a write that must not run: its ID has a record, may have had one, or is from the future.
 // Or a restore keeps it out.
 WriteApplier::IdCheck WriteApplier::check_request_id(const LoggedWrite& write,
                                                      ApplyResult& apply_result) const {
   if (redone_ != nullptr) return IdCheck::kMayRun;
-  switch (retry_records_.find(nodes_, write, apply_result.result)) {
+  RetryRecords::Lookup lookup = retry_records_.find(nodes_, write, apply_result.result);
+  bool was_cancelled_before = false;
+  if (retry_records_.former_owners().may_concern(write) &&
+      lookup != RetryRecords::Lookup::kNodeMissing) {
+    const std::optional<pb::Findings> findings = retry_records_.former_owners().findings_for(write);
+    if (!findings) {
+      apply_result.result.Clear();
+      apply_result.held_up = true;
+      return IdCheck::kAnswered;
+    }
+    lookup = with_findings(lookup, *findings, apply_result.result);
+    was_cancelled_before = findings->is_cancelled();
+  }
+  switch (lookup) {
     case RetryRecords::Lookup::kNodeMissing:
       return IdCheck::kNodeMissing;
     case RetryRecords::Lookup::kFound:
       if (walk::travels(write.kind)) {
         const std::optional<bool> is_cancelled = retry_records_.is_cancelled(nodes_, write);
         if (!is_cancelled) return IdCheck::kNodeMissing;
-        apply_result.is_cancelled = *is_cancelled;
+        apply_result.is_cancelled = *is_cancelled || was_cancelled_before;
       }
       apply_result.status = status_of(apply_result.result);
       if (write.has_caller_id() &&

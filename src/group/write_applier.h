@@ -107,6 +107,7 @@ class WriteApplier {
   [[nodiscard]] bool redo(const LoggedWrite& write, const Redo& redo, tree::Edit& edit,
                           ApplyResult& apply_result);
   bool would_answer_unrun(const LoggedWrite& write) const;
+  std::optional<pb::Findings> find_left_record(const LoggedWrite& write) const;
   bool would_fail(std::string_view steps, uint64_t now_ms) const {
     return step_run_.would_fail(steps, now_ms);
   }
@@ -128,6 +129,9 @@ class WriteApplier {
   const tree::Node* leaf_for(const LoggedWrite& write, const tree::Branch& branch) const;
   enum class IdCheck { kMayRun, kAnswered, kNodeMissing };
   IdCheck check_request_id(const LoggedWrite& write, ApplyResult& apply_result) const;
+  // Returns what the write is to go by, of that and what the key's former owners have found.
+  static RetryRecords::Lookup with_findings(RetryRecords::Lookup own, const pb::Findings& findings,
+                                            pb::WriteResult& result);
   // Refuses a write that a restore keeps out. `date_ms` is that of its caller's ID, or zero.
   bool is_kept_out(const LoggedWrite& write, uint64_t date_ms, ApplyResult& apply_result) const;
   // The same for one that `step_run_` has just decided, and that another group keeps out.

@@ -10,7 +10,7 @@
 namespace roamtree::home {
 
 bool is_for_whole_group(const pb::Continuation& continuation) {
-  return continuation.has_check() ||
+  return continuation.has_check() || continuation.has_record_query() ||
          (continuation.has_read_changes() && StreamService::has_cursor(continuation));
 }
 

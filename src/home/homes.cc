@@ -175,8 +175,9 @@ bool Homes::take(pb::Continuation& continuation) {
   }
   const GroupId group{continuation.group()};
   if (Home* home = find(group)) {
-    // Reading changes makes no key hot.
-    if (group != kTopGroup && !continuation.has_read_changes()) {
+    // Reading changes or records makes no key hot.
+    if (group != kTopGroup && !continuation.has_read_changes() &&
+        !continuation.has_record_query()) {
       recorder_.note_arrival(continuation);
       load_meter_.note(continuation);
     }

@@ -148,6 +148,7 @@ Forbidden find_forbidden(const Prefixes& prefixes, const pb::Continuation& conti
       return std::nullopt;
     case pb::Continuation::kInspect:
     case pb::Continuation::kOutcomeQuery:
+    case pb::Continuation::kRecordQuery:
       break;
   }
   return kUnnamed;

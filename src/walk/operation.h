@@ -132,6 +132,8 @@ inline Traits traits_of(const pb::Continuation& continuation) {
       return {.reach = Reach::kNamedKeys, .level = kStreams};
     case pb::Continuation::kOutcomeQuery:
       return {.level = kAtomicWrites};
+    case pb::Continuation::kRecordQuery:
+      return {.level = kFormerOwners};
     case pb::Continuation::OPERATION_NOT_SET:
       break;
   }

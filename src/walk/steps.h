@@ -127,7 +127,7 @@ inline std::string_view steps_of(const pb::Continuation& write) {
 inline bool is_between_homes(const pb::Continuation& continuation) {
   const pb::Write::Kind kind = continuation.write().kind();
   return kind == pb::Write::PREPARE || kind == pb::Write::RESOLVE ||
-         continuation.has_outcome_query();
+         continuation.has_outcome_query() || continuation.has_record_query();
 }
 
 // Whether `test` is true of a write's own key, or of that of any of its `packed` steps.

@@ -1,7 +1,8 @@
 // A move: one group, the source, hands a slice of a branch to another, the target.
 //
 // A slice is a range of keys, small enough for one log entry, with its rows and their retry
-// records. The source's home drives the move, with the Mover below. The target's home answers with
+// records, unless those stay behind (group/former_owners.h).
+// The source's home drives the move, with the Mover below. The target's home answers with
 // its Receiver (home/move/receiver.h), and so does the home of group 0, which keeps the routes.
 // There is no coordinator. These are the steps, and the entries that they log (group/group.h):
 //
@@ -149,6 +150,7 @@ class Mover {
     Purpose purpose;
     // The part of a hot range that its retry records have kept out of this slice. It goes next.
     std::optional<KeyRange> rest;
+    bool leaves_records = false;
     Stage stage = Stage::kMeasuring;
     // Before the seal, a move that gets nowhere is given up.
     Instant give_up_at = kNever;
@@ -179,6 +181,7 @@ class Mover {
   void advance(GroupId target, Move& move, Instant now);
   void turn_to_spares(Instant now);
   void remove_finished();
+  bool may_leave_records(const Move& move) const;
   // Returns false if the move cannot go on now.
   bool allow_for_records(Move& move, KeyRange& slice);
   void measure(Move& move);

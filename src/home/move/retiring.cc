@@ -13,7 +13,7 @@ bool is_retiring(const group::Group& group, const pb::Directory& directory) {
 
 bool should_close(const group::Group& group, const pb::Directory& directory) {
   return group.branch_count() == 0 && !group.is_closed() && !group.is_frozen() &&
-         is_retiring(group, directory);
+         !group.has_left_records() && is_retiring(group, directory);
 }
 
 std::optional<pb::MoveFate::Kind> fate_of(const pb::MoveFate& move, const group::Group& top,
