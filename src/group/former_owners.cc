@@ -16,8 +16,9 @@ bool overlap(const KeyRange& one, const KeyRange& other) {
   return is_below(one.low, other.high) && is_below(other.low, one.high);
 }
 
-bool has_expired(const FormerOwners::Entry& entry, uint64_t horizon_ms, GroupId own) {
-  return entry.newest_ms <= horizon_ms && entry.group != own;
+bool is_outside(const FormerOwners::Entry& entry, uint64_t horizon_ms, uint64_t latest_ms,
+                GroupId own) {
+  return (entry.newest_ms <= horizon_ms || entry.newest_ms > latest_ms) && entry.group != own;
 }
 
 }  // namespace
@@ -106,14 +107,22 @@ void FormerOwners::forget(const KeyRange& keys, std::optional<GroupId> only) {
   note_dates();
 }
 
-void FormerOwners::forget_through(uint64_t horizon_ms, GroupId own) {
-  std::erase_if(entries_, [&](const Entry& entry) { return has_expired(entry, horizon_ms, own); });
-  note_dates();
+bool FormerOwners::has_any_outside(uint64_t horizon_ms, uint64_t latest_ms, GroupId own) const {
+  const auto is_one = [&](const Entry& entry) {
+    return is_outside(entry, horizon_ms, latest_ms, own);
+  };
+  return (earliest_ms_ <= horizon_ms || latest_ms_ > latest_ms) &&
+         std::ranges::any_of(entries_, is_one);
 }
 
-bool FormerOwners::has_any_through(uint64_t horizon_ms, GroupId own) const {
-  const auto is_old = [&](const Entry& entry) { return has_expired(entry, horizon_ms, own); };
-  return earliest_ms_ <= horizon_ms && std::ranges::any_of(entries_, is_old);
+std::vector<FormerOwners::Entry> FormerOwners::take_outside(uint64_t horizon_ms, uint64_t latest_ms,
+                                                            GroupId own) {
+  std::vector<Entry> taken;
+  for (Entry& entry : std::exchange(entries_, {})) {
+    (is_outside(entry, horizon_ms, latest_ms, own) ? taken : entries_).push_back(std::move(entry));
+  }
+  note_dates();
+  return taken;
 }
 
 void FormerOwners::note_dates() {

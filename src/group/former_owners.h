@@ -23,7 +23,8 @@
 //  - A group is listed in its own list only while the range is sealed.
 //
 // A rescue may lose a former owner, or take it back in time. So its settlement ends every entry,
-// and bars the dates instead. A group is not retired while it still has records.
+// and bars the dates instead. So does a purge to an entry that a wrong time has dated far ahead,
+// which would otherwise concern every new ID. A group is not retired while it still has records.
 #pragma once
 
 #include <optional>
@@ -65,10 +66,6 @@ class FormerOwners {
   void export_to(List& others, const KeyRange& keys) const;
   // Forgets these keys' entries, or only those of one group.
   void forget(const KeyRange& keys, std::optional<GroupId> only = std::nullopt);
-  // Forgets the entries whose IDs are all too old to run. Those of `own` stay until their moves
-  // end.
-  void forget_through(uint64_t horizon_ms, GroupId own);
-  bool has_any_through(uint64_t horizon_ms, GroupId own) const;
 
   struct Entry {
     KeyRange keys;
@@ -77,6 +74,10 @@ class FormerOwners {
     uint64_t epoch = 0;
   };
   const std::vector<Entry>& all() const { return entries_; }
+  // These are about the entries dated at or before the first time, or after the second. Those of
+  // `own` stay until their moves end.
+  bool has_any_outside(uint64_t horizon_ms, uint64_t latest_ms, GroupId own) const;
+  std::vector<Entry> take_outside(uint64_t horizon_ms, uint64_t latest_ms, GroupId own);
 
  private:
   void note_dates();

@@ -183,8 +183,9 @@ bool Group::has_holds() const {
 
 bool Group::has_old_records(uint64_t now_ms) const {
   const uint64_t horizon_ms = time_.horizon_at(now_ms);
+  const uint64_t latest_ms = std::max(now_ms, time_.now_ms()) + kMostFutureMs;
   return retry_records_.has_old(now_ms, horizon_ms) ||
-         retry_records_.former_owners().has_any_through(horizon_ms, id_);
+         retry_records_.former_owners().has_any_outside(horizon_ms, latest_ms, id_);
 }
 
 bool Group::may_be_filled_by_records_ahead() const {
@@ -474,7 +475,11 @@ bool Group::end_move(const pb::Command::EndMove& end, tree::Edit& edit) {
 bool Group::purge(tree::Edit& edit) {
   std::vector<uint64_t> dropped_ahead;
   if (!retry_records_.purge(edit, time_.now_ms(), time_.horizon_ms(), dropped_ahead)) return false;
-  retry_records_.former_owners().forget_through(time_.horizon_ms(), id_);
+  for (FormerOwners::Entry& former : retry_records_.former_owners().take_outside(
+           time_.horizon_ms(), time_.now_ms() + kMostFutureMs, id_)) {
+    if (former.newest_ms > time_.horizon_ms())
+      time_.bar_used_through(std::move(former.keys), former.newest_ms);
+  }
   time_.bar_dropped(dropped_ahead);
   time_.drop_old_bars();
   return true;
