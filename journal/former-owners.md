@@ -40,3 +40,17 @@ So the IDs that are in flight at a move each cost a question, and those writes l
 | A wrong time dates an entry a year ahead | A purge turns it into barred dates |
 
 A group with an ID dated over 2 s ahead copies its records as before, since every new write would otherwise need a question.
+
+## Measured
+
+Six servers on a core each, eight clients, 2 million keys and a round trip of 2 ms, with holds and IDs. The rate stepped up for 7 s after 17 s at a low one. One build ran at each level in turn, beside other work. No answer was wrong.
+
+| Step, in thousands a second | Level 10: slowest call in ms (moves) | Level 11 |
+|---|---|---|
+| 120 to 650 | 50 (11), 59 (16) | 340 (24), 80 (11) |
+| 150 to 950 | 296 (44), and **4,040 (102), with 259 failed calls** | 262 (39), 42 (8) |
+
+**That shows no more than a direction.** The one collapse was at level 10, but level 11 was slower in both runs of the smaller step, which was not traced. The writes that wait for findings may be the cause. It has not run on a fleet.
+
+In the simulator, 256 seeds passed as they are. With every move made to leave its records, 384 further seeds passed, in which 90,799 slices did so and replicas answered 20,832 times from findings.
+Under that setting seed 255 failed: a watch's token ended though every change was kept. That was not traced. With the findings ignored, four of the five new stories fail.
