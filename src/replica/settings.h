@@ -12,13 +12,15 @@ namespace roamtree::replica {
 struct SnapshotSettings {
   // Each chunk costs the receiver a sync. A heartbeat behind a chunk waits 4 ms on a gigabit link.
   size_t chunk_bytes = 512 << 10;
-  // How many chunks may be sent and not yet stored: enough for the rate below at a round trip of 40
-  // ms.
+  // How many chunks may be sent and not yet stored: enough for the least rate below at a round trip
+  // of 40 ms.
   size_t window_chunks = 4;
-  // The rate at which one server sends nodes, in all its snapshots together. A group of 200 MB
-  // takes four seconds. A snapshot without which its group cannot commit does not count.
-  // Faster writes raise it (replica/snapshot_rate.h).
-  size_t bytes_per_s = 48 << 20;
+  // The rate at which one server sends nodes, in all its snapshots together, if it and the receiver
+  // are idle. It falls as work waits at either (replica/snapshot_rate.h). A snapshot without which
+  // its group cannot commit does not count.
+  size_t bytes_per_s = 1 << 30;
+  // It falls no further than this, at which a group of 200 MB takes four seconds.
+  size_t least_bytes_per_s = 48 << 20;
   // No chunk joins a link that has this much waiting.
   size_t max_backlog_bytes = 256 << 10;
   // The sender asks this often what has arrived, while nothing is acknowledged.
