@@ -270,16 +270,17 @@ int Layout::share_or_mean() const {
 }
 
 int Layout::most_replicas_in_place_of(const pb::Directory::Group& group, PeerId member) const {
-  const Members others = members_except(group, member);
+  const Neighbours others = look_up(members_except(group, member));
   // The member and those that could stand in its place, whether or not they are up.
   int servers = 0;
   int replicas = 0;
   int up = 0;
   int lost = 0;
   for (const auto& [id, server] : servers_) {
-    if (id != member &&
-        ((!server.usable && server.replicas == 0) || !can_join(id, others, group.members_size())))
+    if (id != member && ((!server.usable && server.replicas == 0) ||
+                         !is_apart(server, others, group.members_size()))) {
       continue;
+    }
     servers++;
     replicas += server.replicas;
     up += server.usable ? 1 : 0;
@@ -362,15 +363,15 @@ std::optional<Layout::Move> Layout::move_to(PeerId taker) const {
     for (const uint64_t member : group.members()) {
       const PeerId giver{member};
       const Server& from = servers_.at(giver);
-      if (from.replicas < to.replicas + 2 || !is_at_rest(group)) continue;
+      if (from.replicas < (best ? std::get<0>(best_merit) : to.replicas + 2)) continue;
+      if (!is_at_rest(group)) continue;
       const Members others = members_except(group, giver);
       if (!can_join(taker, others, group.members_size())) continue;
       if (!disk_use_.can_spare(taker, disk_use_.bytes_of(group))) continue;
       // Prefer the group whose other members share the fewest groups with the giver. That undoes a
       // repair, when the server that was replaced returns.
       const bool hands_over_lead = member == group.members(0);
-      const std::tuple merit(from.replicas,
-                             ties_between(taker, others) - ties_between(giver, others),
+      const std::tuple merit(from.replicas, ties_between(to, others) - ties_between(from, others),
                              hands_over_lead == (from.leads > to.leads));
       if (best && merit <= best_merit) continue;
       best = Move{&group, giver, taker};
@@ -505,15 +506,24 @@ int Layout::count_in_domain_of(PeerId server, const Members& members) const {
   return static_cast<int>(std::ranges::count_if(members, is_neighbour));
 }
 
-bool Layout::can_join(PeerId server, const Members& others, int size) const {
-  const auto machine_of = [&](PeerId each) { return servers_.at(each).machine; };
-  const int neighbours = count_in_domain_of(server, others);
-  return neighbours == 0 ||
-         (neighbours < size / 2 && std::ranges::count(others, machine_of(server), machine_of) == 0);
+Layout::Neighbours Layout::look_up(const Members& members) const {
+  Neighbours found;
+  for (const PeerId member : members) found.push_back(&servers_.at(member));
+  return found;
 }
 
-int Layout::ties_between(PeerId server, const Members& others) const {
-  const auto& ties = servers_.at(server).ties;
+bool Layout::is_apart(const Server& server, const Neighbours& others, int size) {
+  const auto in_domain = std::ranges::count(others, server.domain, &Server::domain);
+  return in_domain == 0 || (in_domain < size / 2 &&
+                            std::ranges::count(others, server.machine, &Server::machine) == 0);
+}
+
+bool Layout::can_join(PeerId server, const Members& others, int size) const {
+  return is_apart(servers_.at(server), look_up(others), size);
+}
+
+int Layout::ties_between(const Server& server, const Members& others) {
+  const auto& ties = server.ties;
   int shared = 0;
   for (const PeerId other : others) {
     if (const auto tie = ties.find(other); tie != ties.end()) shared += tie->second;
@@ -532,12 +542,16 @@ PeerId Layout::best_of(const std::vector<PeerId>& hosts, const Members& others, 
   const int share = replicas_per_group(directory_) * groups_per_server_;
   PeerId best = kNobody;
   std::tuple<bool, bool, int, int, int> best_cost;
+  const Neighbours neighbours = look_up(others);
   for (const PeerId server : hosts) {
-    if (!can_join(server, others, need.size) || !free(server)) continue;
-    const int held = replicas_on(server) + servers_.at(server).retiring;
-    const std::tuple cost(
-        !disk_use_.fits(server, need.bytes), disk_use_.is_tight(server, need.bytes),
-        std::max(0, replicas_on(server) + need.count - share), -ties_between(server, others), held);
+    const Server& host = servers_.at(server);
+    if (!is_apart(host, neighbours, need.size)) continue;
+    std::tuple cost(false, false, std::max(0, host.replicas + need.count - share),
+                    -ties_between(host, others), host.replicas + host.retiring);
+    // Most hosts are worse than the best even if their disks have room.
+    if ((best != kNobody && cost >= best_cost) || !free(server)) continue;
+    std::get<0>(cost) = !disk_use_.fits(server, need.bytes);
+    std::get<1>(cost) = disk_use_.is_tight(server, need.bytes);
     if (best != kNobody && cost >= best_cost) continue;
     best = server;
     best_cost = cost;

@@ -12,6 +12,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <optional>
@@ -164,7 +165,11 @@ class Layout {
   PeerId successor_of(const pb::Directory::Group& group, PeerId member, Filter free,
                       bool must_move) const;
   int count_in_domain_of(PeerId server, const Members& members) const;
-  int ties_between(PeerId server, const Members& others) const;
+  static int ties_between(const Server& server, const Members& others);
+  // For a loop over all servers, which should not look the same few up each time.
+  using Neighbours = absl::InlinedVector<const Server*, kMostReplicas>;
+  Neighbours look_up(const Members& members) const;
+  static bool is_apart(const Server& server, const Neighbours& others, int size);
   // What a server is wanted for: so many replicas, of groups of this size and this many bytes.
   struct Need {
     int size = 0;

@@ -1,8 +1,10 @@
 #include "balance/objections.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "balance/retirement.h"
 
@@ -18,6 +20,11 @@ int count_live_machines(const pb::Directory& directory, const Resources& resourc
     machines.insert(each.machine());
   }
   return static_cast<int>(machines.size());
+}
+
+std::string name_servers(const std::vector<std::string>& addresses) {
+  if (addresses.size() == 1) return addresses.front();
+  return fmt::format("{} and {} more", addresses.front(), addresses.size() - 1);
 }
 
 // Takes the groups that would retire out of the directory, and shares their data among the others.
@@ -68,9 +75,12 @@ class Trial {
   bool lose_a_server(const std::string& zone) {
     const std::vector<PeerId> servers = layout_.emptiest_first();
     if (servers.empty()) return true;
-    const auto in_zone = std::find_if(servers.rbegin(), servers.rend(), [&](PeerId server) {
-      return find_server(directory_, server)->zone() == zone;
-    });
+    absl::flat_hash_set<PeerId> of_zone;
+    for (const pb::Directory::Server& listed : directory_.servers()) {
+      if (listed.zone() == zone) of_zone.insert(server_id(listed.address()));
+    }
+    const auto in_zone = std::find_if(servers.rbegin(), servers.rend(),
+                                      [&](PeerId server) { return of_zone.contains(server); });
     const PeerId lost = in_zone != servers.rend() ? *in_zone : servers.back();
     return replace([&](PeerId member) { return member == lost; });
   }
@@ -111,25 +121,32 @@ class Trial {
 
 }  // namespace
 
-std::string objection_to_drain(const std::string& address, pb::Directory directory,
+std::string objection_to_drain(const std::vector<std::string>& addresses, pb::Directory directory,
                                const Resources& resources) {
-  auto& servers = *directory.mutable_servers();
-  const auto server = std::ranges::find(servers, address, &pb::Directory::Server::address);
-  if (server == servers.end()) {
-    return fmt::format("{} is not in this cluster; give an address that `roamtree status` lists.",
-                       address);
-  }
   // A drain that takes no live machine away, such as that of a dead server, makes nothing worse.
   const int replicas = replicas_per_group(directory);
   const int needed = std::min(count_live_machines(directory, resources), replicas);
-  const bool needs_room = !server->draining() && !resources.dead.contains(server_id(address));
   const bool had_zones = has_zones_for(directory, replicas);
-  server->set_draining(true);
+  // Those of the servers whose replicas need room.
+  std::set<std::string> zones;
+  auto& servers = *directory.mutable_servers();
+  for (const std::string& address : addresses) {
+    const auto server = std::ranges::find(servers, address, &pb::Directory::Server::address);
+    if (server == servers.end()) {
+      return fmt::format("{} is not in this cluster; give an address that `roamtree status` lists.",
+                         address);
+    }
+    if (!server->draining() && !resources.dead.contains(server_id(address))) {
+      zones.insert(server->zone());
+    }
+    server->set_draining(true);
+  }
+  const std::string address = name_servers(addresses);
   if (count_machines(directory) < replicas || count_live_machines(directory, resources) < needed) {
     return fmt::format("Draining {} would leave fewer than {} machines; add a server first.",
                        address, in_words(replicas));
   }
-  if (!needs_room) return "";
+  if (zones.empty()) return "";
   if (had_zones && !has_zones_for(directory, replicas) &&
       has_zones_for(directory, kUsualReplicas)) {
     return fmt::format(
@@ -147,7 +164,7 @@ std::string objection_to_drain(const std::string& address, pb::Directory directo
         "give up the whole zone, stop its servers and then drain them.",
         address);
   }
-  if (trial.lose_a_server(server->zone())) return "";
+  if (std::ranges::all_of(zones, std::bind_front(&Trial::lose_a_server, &trial))) return "";
   return fmt::format(
       "Draining {} would leave no room to repair the loss of another server: the rest would get "
       "over three times their share of replicas, or more than they have memory or disk for. Drain "

@@ -4,6 +4,7 @@
 
 #include <set>
 #include <string>
+#include <vector>
 
 #include "balance/layout.h"
 
@@ -18,9 +19,9 @@ struct Resources {
   DiskReports disks;
 };
 
-// A drain must leave enough machines, room for the server's replicas, and room to repair the loss
-// of one more server.
-std::string objection_to_drain(const std::string& address, pb::Directory directory,
+// A drain must leave enough machines, room for the servers' replicas, and room to repair the loss
+// of one more server in each of their zones.
+std::string objection_to_drain(const std::vector<std::string>& addresses, pb::Directory directory,
                                const Resources& resources);
 std::string objection_to_replicas(int replicas, pb::Directory directory,
                                   const Resources& resources);

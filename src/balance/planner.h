@@ -66,11 +66,12 @@ class Planner {
   Requests requests_{settings_, cluster_view_, stalls_};
   // Since when each group that is not founded has had all its members up, and no leader.
   std::map<GroupId, Instant> leaderless_since_;
-  // The last directory version, set of present servers and set of those with memory to spare, for
-  // which no move would even out the replicas. It is cached because, where zones are unequal,
-  // finding that out means trying every server with every group.
-  std::tuple<uint64_t, std::vector<PeerId>, std::vector<PeerId>> known_even_;
-  Instant found_even_at_{};
+  // Where zones are unequal, finding that no move would even out the replicas means trying every
+  // server with every group. So that goes on from plan to plan, and is not repeated, while the
+  // directory's version, the present servers and those with memory to spare stay the same.
+  std::tuple<uint64_t, std::vector<PeerId>, std::vector<PeerId>> searched_in_;
+  Instant searched_at_{};
+  size_t takers_without_move_ = 0;
   // Since when every server has been up, and replicas have moved only to make their sets fewer.
   Instant calm_since_;
   // The last directory version whose replica sets have been looked at.

@@ -22,6 +22,17 @@ class PlannerTest : public testing::Test {
     pb::PlannerAdvice::Order order;
   };
 
+  // Raises `longest` to its own lifetime. No test judges such a time.
+  class Stopwatch {
+   public:
+    explicit Stopwatch(Duration& longest) : longest_(longest) {}
+    ~Stopwatch() { longest_ = std::max(longest_, std::chrono::steady_clock::now() - began_); }
+
+   private:
+    Duration& longest_;
+    const std::chrono::steady_clock::time_point began_ = std::chrono::steady_clock::now();
+  };
+
   void start(const std::vector<pb::Directory::Server>& servers) {
     directory = found_cluster(1, servers, settings.groups_per_server);
     directory.set_feature_level(raw(kNewestFeatureLevel));
@@ -113,7 +124,7 @@ class PlannerTest : public testing::Test {
         if (!unheard.contains(id)) obey(last_advice[id] = planner->hear(report, directory, now));
       }
     }
-    if (auto next = planner->plan(directory, now)) {
+    if (auto next = plan()) {
       ASSERT_EQ(next->version(), directory.version() + 1);
       ASSERT_TRUE(is_well_formed(*next));
       directory = std::move(*next);
@@ -121,6 +132,11 @@ class PlannerTest : public testing::Test {
         return find_group(directory, GroupId{entry.first}) == nullptr;
       });
     }
+  }
+
+  std::optional<pb::Directory> plan() {
+    const Stopwatch stopwatch(longest_plan);
+    return planner->plan(directory, now);
   }
 
   void step_group(const pb::Directory::Group& listed, std::map<PeerId, pb::Report>& reports) {
@@ -194,6 +210,7 @@ class PlannerTest : public testing::Test {
   pb::PlannerAdvice planner_advice;
   int copies = 0;
   uint64_t pages_moved = 0;
+  Duration longest_plan{};
 };
 
 }  // namespace roamtree::balance

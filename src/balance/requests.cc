@@ -1,8 +1,11 @@
 #include "balance/requests.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <iterator>
+#include <ranges>
 #include <utility>
 
 namespace roamtree::balance {
@@ -12,6 +15,14 @@ namespace {
 constexpr Duration kLongestHiccup = 5s;
 // A shorter stall is an ordinary lag.
 constexpr int kPeriodsOfLag = 2;
+
+// A judgement's time grows with the square of the servers, if a tenth of them are draining. This
+// many take about 10 ms.
+size_t most_judgements(const pb::Directory& directory) {
+  constexpr size_t kSquaredServers = 400'000;
+  const size_t servers = std::max(directory.servers_size(), 1);
+  return std::max<size_t>(kSquaredServers / (servers * servers), 1);
+}
 
 // The servers that have been silent for long enough to be replaced, or have been replaced already.
 std::set<PeerId> find_dead(const pb::Directory& directory, const ClusterView& cluster_view,
@@ -30,18 +41,31 @@ std::set<PeerId> find_dead(const pb::Directory& directory, const ClusterView& cl
 
 }  // namespace
 
-pb::Verdict Requests::drain(const std::string& address, const pb::Directory& directory) {
+pb::Verdict Requests::drain(const std::string& addresses, const pb::Directory& directory) {
+  const std::set<std::string> distinct = absl::StrSplit(addresses, ',');
+  Addresses listed;
+  bool has_stranger = false;
+  bool are_all_draining = true;
+  for (const std::string& address : distinct) {
+    if (find_drained(directory, server_id(address)) != nullptr) continue;
+    const pb::Directory::Server* server = find_server(directory, server_id(address));
+    listed.push_back(address);
+    has_stranger = server == nullptr;
+    if (has_stranger) break;
+    are_all_draining &= server->draining();
+  }
+  const bool is_judged =
+      !listed.empty() && (has_stranger || judged_since_plan_++ < most_judgements(directory));
+  pb::Verdict judged = is_judged ? judge_drain(listed, directory) : pb::Verdict();
+  if (judged.kind() == pb::Verdict::REFUSED) return judged;
+
   pb::Verdict verdict;
-  if (find_drained(directory, server_id(address)) != nullptr) {
-    verdict.set_kind(pb::Verdict::DONE);
-  } else if (pb::Verdict judged = judge_drain(address, directory);
-             judged.kind() == pb::Verdict::REFUSED) {
-    return judged;
-  } else if (find_server(directory, server_id(address))->draining()) {
+  if (are_all_draining) {
     verdict.set_kind(pb::Verdict::DONE);
   } else if (cluster_view_.is_complete()) {
     // Before that, nobody is known to be dead. The request is repeated.
-    if (judged.kind() == pb::Verdict::DONE) to_drain_.insert(address);
+    if (judged.kind() == pb::Verdict::DONE) found_safe_.insert(listed);
+    if (!is_judged && unjudged_.size() < kMaxServers) unjudged_.insert(listed);
     verdict.set_reason(judged.reason());
   }
   return verdict;
@@ -63,7 +87,7 @@ pb::Verdict Requests::set_replicas(int replicas, const pb::Directory& directory)
 }
 
 pb::Verdict Requests::judge(const pb::Directory& directory, Objection objection,
-                            PeerId drained) const {
+                            const Addresses& drained) const {
   Resources resources{settings_.groups_per_server, find_dead(directory, cluster_view_, settings_),
                       cluster_view_.capacities(), cluster_view_.disks()};
   pb::Verdict verdict;
@@ -77,7 +101,8 @@ pb::Verdict Requests::judge(const pb::Directory& directory, Objection objection,
     std::string remedy;
     for (const pb::Directory::Server& server : directory.servers()) {
       const PeerId id = server_id(server.address());
-      if (id == drained || out_of_action_for(id) < length) continue;
+      if (out_of_action_for(id) < length || std::ranges::count(drained, server.address()) != 0)
+        continue;
       if (!resources.dead.insert(id).second) continue;
       remedy =
           cluster_view_.is_present(id)
@@ -103,12 +128,12 @@ std::optional<Duration> Requests::out_of_action_for(PeerId server) const {
   return is_out ? std::optional(stall) : std::nullopt;
 }
 
-pb::Verdict Requests::judge_drain(const std::string& address,
+pb::Verdict Requests::judge_drain(const Addresses& addresses,
                                   const pb::Directory& directory) const {
   const auto objection = [&](const Resources& resources) {
-    return objection_to_drain(address, directory, resources);
+    return objection_to_drain(addresses, directory, resources);
   };
-  return judge(directory, objection, server_id(address));
+  return judge(directory, objection, addresses);
 }
 
 pb::Verdict Requests::judge_replicas(int replicas, const pb::Directory& directory) const {
@@ -117,17 +142,34 @@ pb::Verdict Requests::judge_replicas(int replicas, const pb::Directory& director
   });
 }
 
-// Each request is judged again, in turn: two that are each safe may not be safe together.
+bool Requests::grant_drain(const Addresses& addresses, pb::Directory& next) {
+  if (judge_drain(addresses, next).kind() != pb::Verdict::DONE) return false;
+  for (const std::string& address : addresses) {
+    drained_at_[server_id(address)] = cluster_view_.now();
+    std::ranges::find(*next.mutable_servers(), address, &pb::Directory::Server::address)
+        ->set_draining(true);
+  }
+  return true;
+}
+
+// The requests are judged again: two that are each safe may not be safe together. One that gets no
+// turn here is repeated.
 void Requests::grant(pb::Directory& next) {
   const std::optional<int> replicas = std::exchange(wanted_replicas_, std::nullopt);
   if (replicas && judge_replicas(*replicas, next).kind() == pb::Verdict::DONE) {
     next.set_replicas(*replicas);
   }
-  for (const std::string& address : std::exchange(to_drain_, {})) {
-    if (judge_drain(address, next).kind() != pb::Verdict::DONE) continue;
-    drained_at_[server_id(address)] = cluster_view_.now();
-    std::ranges::find(*next.mutable_servers(), address, &pb::Directory::Server::address)
-        ->set_draining(true);
+  judged_since_plan_ = 0;
+  // Those that were found safe go first, so that an unsafe one cannot take every turn.
+  std::vector<Addresses> requests(found_safe_.begin(), found_safe_.end());
+  std::ranges::set_difference(unjudged_, found_safe_, std::back_inserter(requests));
+  found_safe_.clear();
+  unjudged_.clear();
+  std::set<std::string> all;
+  for (const Addresses& request : requests) all.insert(request.begin(), request.end());
+  const size_t most = most_judgements(next);
+  if (requests.size() <= most || !grant_drain({all.begin(), all.end()}, next)) {
+    for (const Addresses& request : requests | std::views::take(most)) grant_drain(request, next);
   }
   std::erase_if(drained_at_, [&](const auto& each) {
     return cluster_view_.now() - each.second >= settings_.forget_drained_after;
