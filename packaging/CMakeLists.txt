@@ -1,8 +1,18 @@
 # The Debian package, from `cpack` in the build folder.
 
+# The template for a machine with several servers is the server's unit, with places of its own.
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS roamtree.service)
+file(READ roamtree.service unit)
+string(REPLACE "Description=roamtree server" "Description=roamtree server %i" unit "${unit}")
+string(REPLACE "StateDirectory=roamtree" "StateDirectory=roamtree-instances/%i" unit "${unit}")
+string(REPLACE "RuntimeDirectory=roamtree" "RuntimeDirectory=roamtree-%i" unit "${unit}")
+string(REPLACE "/run/roamtree.flags" "/run/roamtree-%i.flags" unit "${unit}")
+string(REPLACE " $FLAGS" " --instance %i $FLAGS" unit "${unit}")
+file(WRITE ${CMAKE_CURRENT_BINARY_DIR}/roamtree@.service "${unit}")
+
 # These have fixed places, so a plain `cmake --install` leaves them out.
-install(FILES roamtree.service roamtree-gateway.service DESTINATION /lib/systemd/system
-        COMPONENT service EXCLUDE_FROM_ALL)
+install(FILES roamtree.service ${CMAKE_CURRENT_BINARY_DIR}/roamtree@.service roamtree-gateway.service
+        DESTINATION /lib/systemd/system COMPONENT service EXCLUDE_FROM_ALL)
 install(FILES roamtree.toml gateway.toml DESTINATION /etc/roamtree COMPONENT service EXCLUDE_FROM_ALL)
 
 set(ROAMTREE_PACKAGER "The roamtree maintainers <maintainers@roamtree.example>" CACHE STRING

@@ -119,6 +119,13 @@ def test_the_gateways_unit(package, cluster, tmp_path):
     assert gateway.returncode == DONE
 
 
+def test_the_template_gives_each_server_places_of_its_own(package, tmp_path):
+    unit = checked_unit(package, "roamtree@.service", tmp_path).read_text()
+    for key in "StateDirectory", "RuntimeDirectory", "EnvironmentFile":
+        assert "%i" in re.search(f"^{key}=.*", unit, re.M)[0]
+    assert "StateDirectory=roamtree-instances/%i\n" in unit and " --instance %i $FLAGS\n" in unit
+
+
 def test_the_debian_package(package, tmp_path):
     assert re.search("^Depends: .*libprotobuf", (package / "DEBIAN/control").read_text(), re.M)
     unit = checked_unit(package, "roamtree.service", tmp_path)

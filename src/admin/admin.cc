@@ -102,9 +102,9 @@ void Admin::status(Done done) {
   job.task = status_task(job.context);
 }
 
-void Admin::drain(const std::string& address, Progress progress, Done done) {
+void Admin::drain_all(DrainRequest request, Progress progress, Done done) {
   Job& job = begin(std::move(done));
-  job.task = drain_task(job.context, address, std::move(progress));
+  job.task = drain_task(job.context, std::move(request), std::move(progress));
 }
 
 void Admin::verify(Progress progress, Done done) {
@@ -191,10 +191,10 @@ AdminResult cluster_status(const AdminSettings& settings) {
   return run_blocking(settings, [](Admin& admin, auto done) { admin.status(done); });
 }
 
-AdminResult drain_server(const AdminSettings& settings, const std::string& address,
-                         Admin::Progress progress) {
+AdminResult drain_servers(const AdminSettings& settings, const DrainRequest& request,
+                          Admin::Progress progress) {
   return run_blocking(settings,
-                      [&](Admin& admin, auto done) { admin.drain(address, progress, done); });
+                      [&](Admin& admin, auto done) { admin.drain_all(request, progress, done); });
 }
 
 AdminResult verify_cluster(const AdminSettings& settings, Admin::Progress progress) {

@@ -45,6 +45,12 @@ struct AdminResult {
   ClusterStatus status;
 };
 
+struct DrainRequest {
+  std::vector<std::string> addresses;
+  // In place of those: all the servers of this machine.
+  std::string machine;
+};
+
 struct RescueRequest {
   // The servers that are gone for good.
   std::vector<std::string> lost;
@@ -71,9 +77,12 @@ class Admin final : public Process {
   // Asks every server directly, so it needs no group to have a leader. If all that is amiss may be
   // a change of leader, it asks again, for up to two seconds.
   void status(Done done);
-  // Moves every replica off a server, and is done once none is left. The cluster carries on with
-  // the drain even if this task gives up.
-  void drain(const std::string& address, Progress progress, Done done);
+  // Moves every replica off some servers, and is done once none is left. They are accepted or
+  // refused together. The cluster carries on with the drain even if this task gives up.
+  void drain_all(DrainRequest request, Progress progress, Done done);
+  void drain(const std::string& address, Progress progress, Done done) {
+    drain_all({.addresses = {address}}, std::move(progress), std::move(done));
+  }
   // Checks the tree's invariants, and that each group's replicas agree.
   void verify(Progress progress, Done done);
   // Revives the groups that have lost their majority, which may lose acknowledged writes.
@@ -104,8 +113,8 @@ class Admin final : public Process {
 // The same tasks over real sockets, each blocking until it ends. `progress` may be null.
 AdminResult init_cluster(const AdminSettings& settings, std::optional<int> replicas);
 AdminResult cluster_status(const AdminSettings& settings);
-AdminResult drain_server(const AdminSettings& settings, const std::string& address,
-                         Admin::Progress progress);
+AdminResult drain_servers(const AdminSettings& settings, const DrainRequest& request,
+                          Admin::Progress progress);
 AdminResult verify_cluster(const AdminSettings& settings, Admin::Progress progress);
 AdminResult rescue_cluster(const AdminSettings& settings, const RescueRequest& request);
 AdminResult reset_cluster_time(const AdminSettings& settings);

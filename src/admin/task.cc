@@ -94,8 +94,11 @@ class InitTask final : public AdminTask {
 
 class DrainTask final : public AdminTask {
  public:
-  DrainTask(const Context& context, std::string address, Admin::Progress progress)
-      : AdminTask(context), address_(std::move(address)), progress_(std::move(progress)) {}
+  DrainTask(const Context& context, DrainRequest request, Admin::Progress progress)
+      : AdminTask(context),
+        machine_(std::move(request.machine)),
+        addresses_(std::move(request.addresses)),
+        progress_(std::move(progress)) {}
 
   void receive(PeerId /*from*/, const pb::ControlMessage& message) override {
     if (message.verdict().kind() == pb::Verdict::DONE) accepted_ = true;
@@ -103,19 +106,26 @@ class DrainTask final : public AdminTask {
   }
 
   void surveyed(const ClusterStatus& status) override {
+    if (addresses_.empty() && !find_servers_of_machine(status)) return;
     if (!accepted_) {
       const std::string& planner = status.groups.front().leader;
       if (planner.empty()) return;
-      message_to(planner).mutable_drain_request()->set_address(address_);
+      message_to(planner).mutable_drain_request()->set_address(joined_addresses());
       asked_ = true;
       return;
     }
-    const auto held = std::ranges::count_if(
-        status.groups, [&](const ClusterStatus::Group& group) { return group.names(address_); });
-    if (held == 0) return finish(Outcome::kDone, address_ + " is drained, and safe to stop.");
+    ptrdiff_t held = 0;
+    for (const std::string& address : addresses_) {
+      held += std::ranges::count_if(
+          status.groups, [&](const ClusterStatus::Group& group) { return group.names(address); });
+    }
+    if (held == 0) return finish(Outcome::kDone, subject() + " drained, and safe to stop.");
     if (std::exchange(held_, held) == held) return;
     if (headway_.note_left(held)) progressed();
-    if (progress_) progress_(fmt::format("Replicas left on {}: {}", address_, held));
+    if (progress_) {
+      progress_(fmt::format("Replicas left on {}: {}",
+                            machine_.empty() ? joined_addresses() : machine_, held));
+    }
   }
 
   AdminResult give_up() const override {
@@ -123,13 +133,29 @@ class DrainTask final : public AdminTask {
     if (!asked_) return {Outcome::kRefused, "Group 0 has no leader; see `roamtree status`."};
     if (!objection().empty()) return {Outcome::kUnknown, objection()};
     return {Outcome::kUnknown,
-            fmt::format("{} is not empty yet. Run this again to wait for it, or see "
-                        "`roamtree status`.",
-                        address_)};
+            subject() + " not empty yet. Run this again to wait for it, or see `roamtree status`."};
   }
 
  private:
-  const std::string address_;
+  bool find_servers_of_machine(const ClusterStatus& status) {
+    for (const ClusterStatus::Server& server : status.servers) {
+      if (server.machine == machine_) addresses_.push_back(server.address);
+    }
+    if (!addresses_.empty()) return true;
+    finish(Outcome::kBadInput,
+           fmt::format("No server is on the machine '{}'; give one that `roamtree status` lists.",
+                       machine_));
+    return false;
+  }
+
+  std::string joined_addresses() const { return fmt::to_string(fmt::join(addresses_, ",")); }
+  std::string subject() const {
+    if (!machine_.empty()) return fmt::format("The machine {} is", machine_);
+    return joined_addresses() + (addresses_.size() == 1 ? " is" : " are");
+  }
+
+  const std::string machine_;
+  std::vector<std::string> addresses_;
   const Admin::Progress progress_;
   bool asked_ = false;
   bool accepted_ = false;
@@ -188,9 +214,9 @@ std::unique_ptr<AdminTask> status_task(const AdminTask::Context& context) {
   return std::make_unique<StatusTask>(context);
 }
 
-std::unique_ptr<AdminTask> drain_task(const AdminTask::Context& context, std::string address,
+std::unique_ptr<AdminTask> drain_task(const AdminTask::Context& context, DrainRequest request,
                                       Admin::Progress progress) {
-  return std::make_unique<DrainTask>(context, std::move(address), std::move(progress));
+  return std::make_unique<DrainTask>(context, std::move(request), std::move(progress));
 }
 
 }  // namespace roamtree::admin

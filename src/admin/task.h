@@ -71,7 +71,7 @@ class AdminTask {
 std::unique_ptr<AdminTask> init_task(const AdminTask::Context& context,
                                      std::optional<int> replicas);
 std::unique_ptr<AdminTask> status_task(const AdminTask::Context& context);
-std::unique_ptr<AdminTask> drain_task(const AdminTask::Context& context, std::string address,
+std::unique_ptr<AdminTask> drain_task(const AdminTask::Context& context, DrainRequest request,
                                       Admin::Progress progress);
 std::unique_ptr<AdminTask> rescue_task(const AdminTask::Context& context, RescueRequest request);
 std::unique_ptr<AdminTask> reset_time_task(const AdminTask::Context& context);

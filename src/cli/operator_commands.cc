@@ -80,14 +80,21 @@ void add_verify(CLI::App& app, ClusterFlags& cluster) {
 }
 
 void add_drain(CLI::App& app, ClusterFlags& cluster) {
-  const auto address = std::make_shared<std::string>();
-  const auto run = [&cluster, address] {
+  const auto request = std::make_shared<admin::DrainRequest>();
+  const auto run = [&cluster, request] {
+    if (request->addresses.empty() == request->machine.empty()) {
+      throw bad_input("Say what to drain: give either ADDR, or --machine NAME.");
+    }
     const admin::AdminSettings settings = cluster.admin_settings();
-    const admin::AdminResult result = admin::drain_server(settings, *address, progress_line());
+    const admin::AdminResult result = admin::drain_servers(settings, *request, progress_line());
     report(result);
   };
-  CLI::App& command = cluster.add_command(app, "drain", "Move everything off a server", run);
-  add_parsed(command, "ADDR", "", *address, parse_address, "As status shows it")->required();
+  CLI::App& command =
+      cluster.add_command(app, "drain", "Move everything off some servers, or a machine", run);
+  add_parsed(command, "ADDR", "", request->addresses, parse_addresses,
+             "As status shows it; or several, with commas between");
+  add_parsed(command, "--machine", "NAME", request->machine, parse_name,
+             "All the servers of this machine, as status shows it");
 }
 
 void add_rescue(CLI::App& app, ClusterFlags& cluster) {

@@ -191,6 +191,22 @@ std::string start_monitor(monitor::Monitor& monitor, const ServeRequest& request
 
 }  // namespace
 
+ServeRequest as_instance(ServeRequest request, int instance) {
+  for (std::string* text : {&request.listen, &request.advertise, &request.http}) {
+    std::optional<net::Address> address = net::Address::parse(*text);
+    if (!address || address->port == 0) continue;
+    if (address->port + instance > UINT16_MAX) {
+      throw bad_input("The port of {} would be over 65535; lower it, or --instance.", *text);
+    }
+    address->port += instance;
+    *text = address->to_string();
+  }
+  std::filesystem::path folder = std::filesystem::absolute(request.directory).lexically_normal();
+  if (!folder.has_filename()) folder = folder.parent_path();
+  request.directory = (folder += "-instances") / std::to_string(instance);
+  return request;
+}
+
 void serve(const ServeRequest& request) {
   const bool has_tls = !request.credentials.empty();
   if (const auto problem = net::check_exposure(request.listen, has_tls, request.insecure)) {

@@ -19,6 +19,7 @@ struct ServeRequest {
   std::string advertise;
   std::string machine;
   std::string zone;
+  std::optional<int> instance;
   bool trust_disk = false;
   // Where the status page and the metrics are served: port 0 is any that is free, and "" nowhere.
   std::string http = "127.0.0.1:0";
@@ -40,6 +41,12 @@ struct ServeRequest {
   std::optional<Duration> stop_wait;
   std::optional<uint32_t> feature_level;
 };
+
+// With more, the usual ports of the servers would reach those of the gateway and the status pages.
+inline constexpr int kMostInstances = 64;
+// The request of one of several servers that share their settings. Its directory is beside the one
+// that those name, and not in it, so that no server's directory holds another's.
+ServeRequest as_instance(ServeRequest request, int instance);
 
 // Returns after SIGTERM, once the server has handed its work over, and at once after SIGINT or a
 // second SIGTERM. Throws a Failure if the server cannot start or must stop.

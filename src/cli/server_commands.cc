@@ -203,6 +203,9 @@ void add_serve(CLI::App& app) {
              "How others dial it (default: --listen, with the host's name for a wildcard)");
   add_parsed(command, "--machine", "NAME", request->machine, parse_name,
              "Shared by servers that fail together (default: the advertised host)");
+  add_parsed(command, "--instance", "N", request->instance, between(1, kMostInstances),
+             "One of a machine's servers: adds N to the ports, and uses DIR-instances/N")
+      ->configurable(false);
   add_parsed(command, "--zone", "NAME", request->zone, parse_name,
              "Replicas are spread over zones");
   add_parsed(command, "--http", "HOST:PORT", request->http, parse_address_or_off,
@@ -216,7 +219,7 @@ void add_serve(CLI::App& app) {
   add_tuning_flags(command, *request);
   command.callback([request] {
     request->credentials = credentials_or_default(request->credentials);
-    serve(*request);
+    serve(request->instance ? as_instance(*request, *request->instance) : *request);
   });
 }
 
