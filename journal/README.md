@@ -154,6 +154,7 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [scouts](scouts.md) | A scan or a take that meets empty branches has those ahead looked at all at once |
 | [sampled-trace](sampled-trace.md) | A sample of calls is traced through client, relay and home, and no clocks need agree |
 | [waking-reads](waking-reads.md) | Reads sleep until their leaf has been erased or loaded |
+| [bulk-jobs](bulk-jobs.md) | Loads, dumps and backups on all groups at once; the pace of copies; bounded plans |
 | [bulk-yields](bulk-yields.md) | A load or a dump yields to others' short calls |
 
 | Testing and the code | |

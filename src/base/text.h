@@ -7,6 +7,7 @@
 
 namespace roamtree {
 
+bool is_ascii(std::string_view bytes);
 bool is_utf8(std::string_view bytes);
 // Whether it is UTF-8, and has no control character of ASCII.
 bool is_printable(std::string_view bytes);

@@ -8,10 +8,10 @@
 #include "cli/capture_runner.h"
 #include "cli/draft_file.h"
 #include "cli/failure.h"
+#include "cli/range_parts.h"
 #include "cli/records.h"
 #include "cli/restore_guard.h"
 #include "cli/row_text.h"
-#include "client/request_dates.h"
 
 namespace roamtree::cli {
 namespace {
@@ -63,11 +63,15 @@ KeyRange BackupRequest::range() const {
 }
 
 pb::DateSet ask_for_dates(Client& client, const KeyRange& keys) {
-  const Result result = RequestDates::find_used(client, keys);
+  pb::DateSet all;
+  const Result result =
+      call_for_each_route(client, keys, client::used_dates_call, [&](const Result& found) {
+        pb::DateSet dates;
+        dates.ParseFromString(found.value.value_or(""));
+        client::add_used_dates(dates, all);
+      });
   if (!result.ok()) throw Failure(result.outcome, result.message);
-  pb::DateSet found;
-  found.ParseFromString(result.value.value_or(""));
-  return found;
+  return all;
 }
 
 void back_up(const ClientOptions& options, const NewBackupRequest& request) {

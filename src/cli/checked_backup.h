@@ -9,7 +9,8 @@
 #include "backup/overlay.h"
 #include "cli/backup_file.h"
 #include "cli/file_lock.h"
-#include "cli/load.h"
+#include "cli/lanes.h"
+#include "cli/spool.h"
 #include "cli/terminal.h"
 
 namespace roamtree::cli {
@@ -39,6 +40,8 @@ class CheckedBackup {
   void amend(const tree::Row& row);
 
   RowSource rows(const KeyRange& range);
+  // Cuts the range into parts that suit lanes, and whose rows can all be read at once.
+  std::vector<KeyRange> divide(const KeyRange& range) const;
   // Visits, in order, each key of the range that the index or the backup holds. The row of
   // whichever does not hold it is null.
   using Visitor = std::function<void(const Row* present, const Row* saved)>;

@@ -27,6 +27,18 @@ uint64_t erase_others(Client& client, const KeyRange& range, CheckedBackup& back
   }
 }
 
+// It reads a row ahead, so that each chunk can say where the next begins. The last says `end`.
+Lane lane_to_restore(RowSource next_row, std::string end) {
+  return [next_row = std::move(next_row), end = std::move(end),
+          ahead = std::optional<Row>()]() mutable {
+    Chunk chunk{
+        read_chunk([&] { return ahead ? std::exchange(ahead, std::nullopt) : next_row(); })};
+    ahead = next_row();
+    chunk.next_key = ahead ? ahead->key : end;
+    return chunk;
+  };
+}
+
 }  // namespace
 
 std::string load_instant(JobOwner& owner, CheckedBackup& backup, const KeyRanges& done) {
@@ -35,14 +47,20 @@ std::string load_instant(JobOwner& owner, CheckedBackup& backup, const KeyRanges
   const bool replaces = owner.job().replaces();
   const uint64_t erased = replaces ? erase_others(client, range, backup) : 0;
   uint64_t done_before = 0;
-  const RowSource next_row = [&, next_saved = backup.rows(range)] {
-    std::optional<Row> row = next_saved();
-    for (; row && contains_key(done, row->key); row = next_saved()) done_before++;
-    return row;
-  };
+  std::vector<Lane> lanes;
+  for (const KeyRange& part : backup.divide(range)) {
+    const RowSource next_row = [&, next_saved = backup.rows(part)] {
+      std::optional<Row> row = next_saved();
+      for (; row && contains_key(done, row->key); row = next_saved()) done_before++;
+      return row;
+    };
+    lanes.push_back(lane_to_restore(next_row, part.high == range.high ? "" : part.high));
+  }
   Stored stored;
   try {
-    stored = store_rows(client, next_row, replaces ? LoadMode::kOverwrite : LoadMode::kIfAbsent);
+    LaneLoader loader(client, replaces ? LoadMode::kOverwrite : LoadMode::kIfAbsent);
+    loader.store(std::move(lanes));
+    stored = loader.stored();
   } catch (const Failure& failure) {
     if (erased == 0 || failure.exit_code == static_cast<int>(Outcome::kUnknown)) throw;
     throw interrupted(failure.what());

@@ -7,6 +7,7 @@
 #include "base/fence.h"
 #include "base/serialize.h"
 #include "cli/backup.h"
+#include "cli/range_parts.h"
 #include "cli/terminal.h"
 #include "client/engine.h"
 #include "client/request_dates.h"
@@ -30,6 +31,12 @@ void on_engine(Client& client, const std::function<void(client::Engine&)>& use) 
 std::string value_of(const Result& result) {
   if (!result.ok()) throw Failure(result.outcome, result.message);
   return result.value.value_or("");
+}
+
+Result bar_in_branches(Client& client, const pb::DateSet& dates) {
+  const std::string bytes = serialize(dates);
+  return call_for_each_route(client, client::keys_to_bar(bytes),
+                             std::bind_front(client::bar_dates_call, bytes));
 }
 
 Failure superseded() {
@@ -114,7 +121,7 @@ void JobOwner::use_fence(uint64_t fence) {
 
 Result JobOwner::bar(pb::DateSet dates, bool releases) {
   *dates.mutable_restore() = backup::bar_of(job_, releases);
-  return RequestDates::bar(client_, serialize(dates));
+  return bar_in_branches(client_, dates);
 }
 
 // The rests of other jobs get a fence that no process has. Under this one's, its last load would
@@ -124,7 +131,7 @@ Result JobOwner::try_raise(const pb::DateSet& dates) {
     pb::DateSet none;
     *none.mutable_restore() = backup::bar_of(rest, /*releases=*/false);
     use_fence(job_.fence() + 1);
-    Result raised = RequestDates::bar(client_, serialize(none));
+    Result raised = bar_in_branches(client_, none);
     use_fence(job_.fence());
     if (!raised.ok()) return raised;
   }

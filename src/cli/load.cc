@@ -1,115 +1,22 @@
 #include "cli/load.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/hash/hash.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <deque>
 #include <filesystem>
 #include <fstream>
-#include <future>
 #include <iostream>
 
 #include "cli/failure.h"
+#include "cli/lanes.h"
 #include "cli/own_prefixes.h"
+#include "cli/row_sorter.h"
 #include "cli/row_text.h"
 #include "cli/terminal.h"
 #include "client/call.h"
-#include "client/request_dates.h"
 
 namespace roamtree::cli {
 namespace {
-
-// Several of the library's chunks, so that waiting for a batch's last one costs little.
-constexpr size_t kBatchBytes = 1 << 20;
-// Enough to keep a home busy while the next batch is read.
-constexpr size_t kBatchesInFlight = 4;
-
-// Sends batches without waiting for each, except where their order could show.
-class Pipeline {
- public:
-  Pipeline(Client& client, LoadMode mode) : client_(client), mode_(mode) {}
-
-  // Without `may_repeat`, no other batch has any of these keys. `next_key` is the first of the
-  // next batch.
-  void send(std::vector<Row> rows, bool may_repeat, const std::string& next_key = "") {
-    Batch batch{.rows = rows.size()};
-    if (may_repeat) {
-      for (const Row& row : rows) batch.key_hashes.insert(std::hash<std::string>()(row.key));
-    }
-    while (in_flight_.size() >= kBatchesInFlight || may_overtake(batch)) await_oldest();
-
-    const auto promise = std::make_shared<std::promise<Result>>();
-    batch.result = promise->get_future();
-    in_flight_.push_back(std::move(batch));
-    const auto done = [promise](Result result) { promise->set_value(std::move(result)); };
-    if (mode_ == LoadMode::kOverwrite) return client_.load(std::move(rows), {}, done);
-    RequestDates::load_absent(client_, std::move(rows), next_key, done);
-  }
-
-  void finish() {
-    while (!in_flight_.empty()) await_oldest();
-  }
-
-  // The rows whose batches have been answered, and what became of those.
-  uint64_t answered() const { return answered_; }
-  const Stored& stored() const { return stored_; }
-
- private:
-  struct Batch {
-    size_t rows = 0;
-    absl::flat_hash_set<size_t> key_hashes;
-    std::future<Result> result;
-  };
-
-  bool may_overtake(const Batch& batch) const {
-    return std::ranges::any_of(in_flight_, [&](const Batch& earlier) {
-      return std::ranges::any_of(batch.key_hashes,
-                                 [&](size_t hash) { return earlier.key_hashes.contains(hash); });
-    });
-  }
-
-  void await_oldest() {
-    Batch oldest = std::move(in_flight_.front());
-    in_flight_.pop_front();
-    const Result result = oldest.result.get();
-    if (!result.ok()) fail(result);
-    const uint64_t kept = std::stoull(result.value.value_or("0"));
-    answered_ += oldest.rows;
-    stored_.rows += oldest.rows - result.ended_rows - kept;
-    stored_.ended_rows += result.ended_rows;
-    stored_.kept_keys += kept;
-  }
-
-  // A refusal promises that nothing was stored, which takes every batch to agree.
-  [[noreturn]] void fail(const Result& result) {
-    bool untouched = answered_ == 0 && result.outcome != Outcome::kUnknown;
-    for (Batch& batch : in_flight_) untouched &= batch.result.get().outcome == Outcome::kRefused;
-    if (untouched) throw Failure(result.outcome, result.message);
-    throw Failure(Outcome::kUnknown,
-                  fmt::format("The load stopped after row {}, and some later rows may be stored "
-                              "too; run it again once `roamtree status` shows the cluster serving.",
-                              answered_));
-  }
-
-  Client& client_;
-  const LoadMode mode_;
-  std::deque<Batch> in_flight_;
-  uint64_t answered_ = 0;
-  Stored stored_;
-};
-
-std::vector<Row> read_batch(const RowSource& next_row) {
-  std::vector<Row> rows;
-  for (size_t bytes = 0; bytes < kBatchBytes;) {
-    std::optional<Row> row = next_row();
-    if (!row) break;
-    bytes += row->key.size() + row->value.size();
-    rows.push_back(std::move(*row));
-  }
-  return rows;
-}
 
 size_t hash_of(const std::vector<Row>& rows) {
   size_t hash = 0;
@@ -126,140 +33,179 @@ auto size_and_time_of(const std::string& path) {
                    std::filesystem::last_write_time(path, ignored));
 }
 
-// Empty unless the batch can be read, and is what it was before.
-std::vector<Row> read_batch_again(const RowSource& next_row, size_t hash) {
-  try {
-    std::vector<Row> rows = read_batch(next_row);
-    if (hash_of(rows) == hash) return rows;
-  } catch (const Failure&) {
-    // Its outcome would say that nothing has changed.
+// One run of the command.
+class Load {
+ public:
+  Load(Client& client, const std::string& path)
+      : client_(client),
+        prefixes_(prefixes_of(client)),
+        name_(path == "-" ? "standard input" : path),
+        input_(path == "-" ? std::cin : file_),
+        is_regular_file_(path != "-" && std::filesystem::is_regular_file(path)) {
+    if (path != "-") file_.open(path);
+    if (!input_) throw bad_input("Cannot open {}; check its name and permissions.", path);
   }
-  return {};
-}
+
+  Stored run() {
+    check();
+    LaneLoader loader(client_, LoadMode::kOverwrite, rows_);
+    if (sorter_) {
+      loader.store(sorter_->finish(), sorter_->came_in_order());
+    } else if (is_in_order_) {
+      loader.store(lanes_of_file());
+    } else {
+      store_in_parts(loader);
+    }
+    return loader.stored();
+  }
+
+  std::vector<std::string> doubts() const { return reader_->doubts(); }
+
+ private:
+  struct LaneStart {
+    TextReader::Place place;
+    size_t chunk = 0;
+  };
+
+  void check() {
+    if (!is_regular_file_) return read_into_sorter();
+    const auto before = size_and_time_of(name_);
+    const auto require_unchanged = [&] {
+      if (size_and_time_of(name_) == before) return;
+      throw bad_input("{} changed while it was checked; give a file that nothing is writing.",
+                      name_);
+    };
+    try {
+      const uint64_t bytes = before.first;
+      const bool can_sort = has_room_to_spool(bytes);
+      note_chunks(lane_bytes_for(bytes), /*stops_at_disorder=*/can_sort);
+      if (!is_in_order_ && can_sort) {
+        file_.clear();
+        file_.seekg(0);
+        read_into_sorter();
+      }
+    } catch (const Failure&) {
+      require_unchanged();
+      throw;
+    }
+    // Both readings would agree on a file that was cut short ahead of the first.
+    require_unchanged();
+  }
+
+  RowSource begin_check(ProgressLine& progress) {
+    rows_ = 0;
+    reader_.emplace(input_, name_);
+    return [this, &progress] {
+      std::optional<Row> row = reader_->next();
+      if (row && prefixes_ && !contains_key(prefixes_->writable(), row->key)) {
+        throw bad_input("{}", prefixes_->explain_refusal("write '" + escape(row->key) + "'"));
+      }
+      if (row && ++rows_ % kRowsPerProgress == 0) {
+        progress.show(fmt::format("Checked {} rows", rows_));
+      }
+      return row;
+    };
+  }
+
+  void read_into_sorter() {
+    ProgressLine progress;
+    sorter_.emplace();
+    const RowSource next_row = begin_check(progress);
+    while (const std::optional<Row> row = next_row()) sorter_->add(*row);
+  }
+
+  // Notes what a second reading must find, and where its lanes can begin.
+  void note_chunks(uint64_t lane_bytes, bool stops_at_disorder) {
+    ProgressLine progress;
+    const RowSource next_row = begin_check(progress);
+    std::string last_key;
+    while (is_in_order_ || !stops_at_disorder) {
+      TextReader::Place place = reader_->place();
+      const std::vector<Row> rows = read_chunk(next_row);
+      if (rows.empty()) return;
+      is_in_order_ &= last_key <= rows.front().key && std::ranges::is_sorted(rows, {}, &Row::key);
+      if (place.offset >= lane_starts_.size() * lane_bytes && last_key != rows.front().key) {
+        lane_starts_.push_back({std::move(place), chunk_hashes_.size()});
+      }
+      chunk_hashes_.push_back(hash_of(rows));
+      last_key = rows.back().key;
+    }
+  }
+
+  // Gives no row that differs from the first reading.
+  Lane read_again(const LaneStart& start, size_t end_chunk) {
+    const auto reader = std::make_shared<RowReader>(file_, name_, start.place);
+    return [this, reader, chunk = start.chunk, end_chunk]() mutable -> Chunk {
+      if (chunk == end_chunk) return {};
+      try {
+        std::vector<Row> rows = read_chunk([&] { return reader->next(); });
+        if (hash_of(rows) == chunk_hashes_[chunk++]) return {std::move(rows)};
+      } catch (const Failure&) {
+        // It would blame a line that was sound.
+      }
+      throw bad_input(
+          "{} changed or could no longer be read; run this again on a file that nothing is "
+          "writing.",
+          name_);
+    };
+  }
+
+  std::vector<Lane> lanes_of_file() {
+    std::vector<Lane> lanes;
+    for (size_t next = 1; next <= lane_starts_.size(); next++) {
+      const bool is_last = next == lane_starts_.size();
+      lanes.push_back(read_again(lane_starts_[next - 1],
+                                 is_last ? chunk_hashes_.size() : lane_starts_[next].chunk));
+    }
+    return lanes;
+  }
+
+  void store_in_parts(LaneLoader& loader) {
+    const Lane file = read_again(lane_starts_.front(), chunk_hashes_.size());
+    std::optional<RowSorter> part(std::in_place);
+    const auto next_rows = [&] {
+      try {
+        return file().rows;
+      } catch (const Failure& failure) {
+        throw loader.stopped_by(failure);
+      }
+    };
+    for (auto rows = next_rows(); !rows.empty(); rows = next_rows()) {
+      for (const Row& row : rows) {
+        if (part->is_full()) {
+          loader.store(part->finish(), part->came_in_order());
+          part.emplace();
+        }
+        part->add(row);
+      }
+    }
+    loader.store(part->finish(), part->came_in_order());
+  }
+
+  Client& client_;
+  const std::shared_ptr<const Prefixes> prefixes_;
+  const std::string name_;
+  std::ifstream file_;
+  std::istream& input_;
+  const bool is_regular_file_;
+
+  // Of the last reading that checked the input.
+  std::optional<RowReader> reader_;
+  uint64_t rows_ = 0;
+  // It has all the rows, unless the file is to be read again.
+  std::optional<RowSorter> sorter_;
+  bool is_in_order_ = true;
+  std::vector<size_t> chunk_hashes_;
+  std::vector<LaneStart> lane_starts_;
+};
 
 }  // namespace
 
-std::fstream open_spool() {
-  std::string path = std::filesystem::temp_directory_path() / "roamtree-load-XXXXXX";
-  const int descriptor = mkstemp(path.data());
-  if (descriptor < 0) throw bad_input("Cannot create {}; set TMPDIR to a writable folder.", path);
-  std::fstream spool(path, std::ios::in | std::ios::out);
-  close(descriptor);
-  unlink(path.c_str());
-  return spool;
-}
-
-void finish_spool(std::fstream& spool) {
-  if (spool.flush()) return;
-  throw bad_input("Cannot keep a copy of the input; set TMPDIR to a folder with more room.");
-}
-
-Stored store_rows(Client& client, const RowSource& next_row, LoadMode mode) {
-  ProgressLine progress;
-  Pipeline pipeline(client, mode);
-  const auto next_batch = [&] {
-    try {
-      return read_batch(next_row);
-    } catch (const Failure& failure) {
-      pipeline.finish();
-      if (pipeline.answered() == 0) throw;
-      throw Failure(Outcome::kUnknown, fmt::format("Only the first {} rows were stored: {}",
-                                                   pipeline.answered(), failure.what()));
-    }
-  };
-  for (auto rows = next_batch(); !rows.empty();) {
-    std::vector<Row> batch = std::exchange(rows, next_batch());
-    pipeline.send(std::move(batch), /*may_repeat=*/false, rows.empty() ? "" : rows.front().key);
-    progress.show(fmt::format("Stored {} rows", pipeline.answered()));
-  }
-  pipeline.finish();
-  return pipeline.stored();
-}
-
-CheckedFile::CheckedFile(const std::string& path, RowFormat format)
-    : name_(path == "-" ? "standard input" : path), format_(std::move(format)) {
-  const bool from_stdin = path == "-";
-  std::fstream file(from_stdin ? "" : path, std::ios::in);
-  if (!from_stdin && !file) {
-    throw bad_input("Cannot open {}; check its name and permissions.", path);
-  }
-
-  // What can be read only once is copied while it is checked.
-  const bool spooled = from_stdin || !std::filesystem::is_regular_file(path);
-  if (spooled) file_ = open_spool();
-  const auto before_check = size_and_time_of(path);
-  const auto require_unchanged = [&] {
-    if (spooled || size_and_time_of(path) == before_check) return;
-    throw bad_input("{} changed while it was checked; give a file that nothing is writing.", name_);
-  };
-  try {
-    check(format_(from_stdin ? std::cin : file, name_, spooled ? &file_ : nullptr));
-  } catch (const Failure&) {
-    require_unchanged();
-    throw;
-  }
-  // Both readings would agree on a file that was cut short ahead of the first.
-  require_unchanged();
-  if (!spooled) {
-    file_ = std::move(file);
-  } else {
-    finish_spool(file_);
-  }
-}
-
-void CheckedFile::check(const RowSource& next_row) {
-  ProgressLine progress;
-  for (auto rows = read_batch(next_row); !rows.empty(); rows = read_batch(next_row)) {
-    rows_ += rows.size();
-    batch_hashes_.push_back(hash_of(rows));
-    progress.show(fmt::format("Checked {} rows", rows_));
-  }
-}
-
-CheckedFile::BatchSource CheckedFile::read_again() {
-  file_.clear();
-  file_.seekg(0);
-  return [this, next_row = format_(file_, name_, nullptr), batch = size_t{0}]() mutable {
-    if (batch == batch_hashes_.size()) return std::vector<Row>();
-    return read_batch_again(next_row, batch_hashes_[batch++]);
-  };
-}
-
-Stored CheckedFile::store(Client& client) {
-  ProgressLine progress;
-  Pipeline pipeline(client, LoadMode::kOverwrite);
-  const BatchSource next_batch = read_again();
-  for (auto rows = next_batch(); !rows.empty(); rows = next_batch()) {
-    pipeline.send(std::move(rows), /*may_repeat=*/true);
-    progress.show(fmt::format("Stored {} of {} rows", pipeline.answered(), rows_));
-  }
-  pipeline.finish();
-  if (pipeline.answered() == rows_) return pipeline.stored();
-  throw Failure(
-      pipeline.answered() == 0 ? Outcome::kBadInput : Outcome::kUnknown,
-      fmt::format("Only the first {} of {} rows were stored, since {} changed or could no "
-                  "longer be read; run this again on a file that nothing is writing.",
-                  pipeline.answered(), rows_, name_));
-}
-
 void load(Client& client, const std::string& path) {
-  const std::shared_ptr<const Prefixes> prefixes = prefixes_of(client);
-  std::shared_ptr<RowReader> first_reading;
-  CheckedFile file(path, [&](std::istream& input, const std::string& name, std::ostream* copy) {
-    const auto reader = std::make_shared<RowReader>(input, name);
-    if (first_reading == nullptr) first_reading = reader;
-    return [reader, copy, prefixes] {
-      std::optional<Row> row = reader->next();
-      if (row && prefixes && !contains_key(prefixes->writable(), row->key)) {
-        throw bad_input("{}", prefixes->explain_refusal("write '" + escape(row->key) + "'"));
-      }
-      if (row && copy != nullptr) *copy << format_row_with_expiry(*row);
-      return row;
-    };
-  });
-  const Stored stored = file.store(client);
+  Load job(client, path);
+  const Stored stored = job.run();
   print(fmt::format("Loaded {} rows.\n", stored.rows));
-  for (const std::string& doubt : first_reading->doubts()) print_aside(doubt + '\n');
+  for (const std::string& doubt : job.doubts()) print_aside(doubt + '\n');
   if (stored.ended_rows == 0) return;
   print(fmt::format(
       "Skipped {} rows that had ended; expires= is in milliseconds since 1970, not in seconds.\n",

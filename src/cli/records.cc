@@ -1,10 +1,14 @@
 #include "cli/records.h"
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <memory>
 
 #include "base/keys.h"
 #include "base/table.h"
 #include "cli/failure.h"
+#include "cli/range_reader.h"
 #include "cli/row_text.h"
 #include "cli/terminal.h"
 #include "cli/write_outcome.h"
@@ -120,7 +124,15 @@ void scan(Client& client, const ScanRequest& request) {
 }
 
 void dump(Client& client, const ScanRequest& request) {
-  for_each_row(client, request, [](const Row& row) { print(format_row_with_expiry(row)); });
+  // Rows that go to a terminal are progress enough, and a line would be lost among them.
+  const bool shows_progress = isatty(STDERR_FILENO) == 1 && isatty(STDOUT_FILENO) != 1;
+  const auto progress = shows_progress ? std::make_unique<ProgressLine>() : nullptr;
+  uint64_t rows = 0;
+  for_each_row(client, request, [&](const Row& row) {
+    print(format_row_with_expiry(row));
+    if (++rows % kRowsPerProgress == 0 && progress)
+      progress->show(fmt::format("Dumped {} rows", rows));
+  });
 }
 
 void for_each_row(Client& client, const ScanRequest& request,
@@ -128,6 +140,9 @@ void for_each_row(Client& client, const ScanRequest& request,
   ScanOptions page{.from = bytes_of(request.from, request.escaped),
                    .to = bytes_of(request.to, request.escaped),
                    .reverse = request.reverse};
+  if (request.limit == UINT64_MAX && !request.reverse && is_below(page.from, page.to)) {
+    return read_range(client, {page.from, page.to}, use);
+  }
   for (uint64_t wanted = request.limit; wanted > 0; wanted -= page.limit) {
     page.limit = std::min(wanted, kPageRows);
     const Result result = client.scan(page);

@@ -9,6 +9,7 @@
 #include <charconv>
 
 #include "base/keys.h"
+#include "base/text.h"
 #include "cli/failure.h"
 
 namespace roamtree::cli {
@@ -50,7 +51,7 @@ bool has_hidden_character(std::string_view text) {
                                "\u2060",
                                "\ufeff",
                                "\u00ef\u00bb\u00bf"};
-  return !std::ranges::all_of(text, absl::ascii_isascii) &&
+  return !is_ascii(text) &&
          std::ranges::any_of(kHidden, [&](const char* one) { return text.find(one) != text.npos; });
 }
 
@@ -70,8 +71,9 @@ std::string format_row_with_expiry(const Row& row) {
                      row.expires_at->time_since_epoch().count());
 }
 
-RowReader::RowReader(std::istream& input, std::string name)
-    : lines_(input, std::move(name), kMaxLineBytes) {}
+RowReader::RowReader(std::istream& input, std::string name,
+                     const std::optional<TextReader::Place>& from)
+    : lines_(input, std::move(name), kMaxLineBytes, from) {}
 
 std::optional<Row> RowReader::next() {
   const std::optional<std::string_view> line = lines_.next();

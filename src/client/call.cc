@@ -324,17 +324,11 @@ class LoadCall final : public BulkWriteCall {
 
 class BarDatesCall final : public BulkWriteCall {
  public:
-  BarDatesCall(std::string dates, Client::Callback done)
-      : BulkWriteCall(std::move(done)), dates_(std::move(dates)) {
-    pb::DateSet parsed;
-    parsed.ParseFromString(dates_);
-    // The list of unfinished restores does not move with keys, so every branch is told of an end.
-    if (parsed.restore().finished() && parsed.restore().job() == 0) return;
-    // Any branch may hold the retry record of a write to the discarded keys.
-    if (parsed.bar_kind() == pb::DateSet::DISCARDED) return;
-    cursor_ = std::max(cursor_, parsed.restore().low().substr(0, kMaxKeyBytes));
-    high_ = parsed.restore().high();
-  }
+  BarDatesCall(std::string dates, KeyRange range, Client::Callback done)
+      : BulkWriteCall(std::move(done)),
+        dates_(std::move(dates)),
+        cursor_(std::max(successor_of(""), range.low.substr(0, kMaxKeyBytes))),
+        high_(std::move(range.high)) {}
 
   std::string input_error() const override { return ""; }
   bool is_optional() const override { return true; }
@@ -352,9 +346,8 @@ class BarDatesCall final : public BulkWriteCall {
 
  private:
   const std::string dates_;
-  // At first, the least key.
-  std::string cursor_ = successor_of("");
-  std::string high_;
+  std::string cursor_;
+  const std::string high_;
 };
 
 class UsedDatesCall final : public ResultCall {
@@ -371,11 +364,7 @@ class UsedDatesCall final : public ResultCall {
   }
 
   Next take(pb::Reply& reply) override {
-    const uint64_t released = dates_.restore_fences().released();
-    dates_.MergeFrom(reply.used_dates());
-    if (released > dates_.restore_fences().released()) {
-      dates_.mutable_restore_fences()->set_released(released);
-    }
+    add_used_dates(reply.used_dates(), dates_);
     cursor_ = reply.value();
     if (!cursor_.empty() && is_below(cursor_, high_)) return Next::kRequest;
     result_.value = serialize(dates_);
@@ -529,8 +518,26 @@ std::unique_ptr<Call> used_dates_call(KeyRange range, Client::Callback done) {
   return std::make_unique<UsedDatesCall>(std::move(range), std::move(done));
 }
 
-std::unique_ptr<Call> bar_dates_call(std::string dates, Client::Callback done) {
-  return std::make_unique<BarDatesCall>(std::move(dates), std::move(done));
+std::unique_ptr<Call> bar_dates_call(std::string dates, KeyRange range, Client::Callback done) {
+  return std::make_unique<BarDatesCall>(std::move(dates), std::move(range), std::move(done));
+}
+
+void add_used_dates(const pb::DateSet& found, pb::DateSet& all) {
+  const uint64_t released = all.restore_fences().released();
+  all.MergeFrom(found);
+  if (released > all.restore_fences().released()) {
+    all.mutable_restore_fences()->set_released(released);
+  }
+}
+
+KeyRange keys_to_bar(const std::string& dates) {
+  pb::DateSet parsed;
+  parsed.ParseFromString(dates);
+  // The list of unfinished restores does not move with keys, so every branch is told of an end.
+  if (parsed.restore().finished() && parsed.restore().job() == 0) return {};
+  // Any branch may hold the retry record of a write to the discarded keys.
+  if (parsed.bar_kind() == pb::DateSet::DISCARDED) return {};
+  return {parsed.restore().low(), parsed.restore().high()};
 }
 
 }  // namespace roamtree::client

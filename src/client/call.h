@@ -107,9 +107,17 @@ std::unique_ptr<Call> explain_call(std::string key, const net::Transport& transp
                                    std::function<void(Explanation)> done);
 std::unique_ptr<Call> inspect_call(std::string from,
                                    std::function<void(Result, pb::Inspection)> done);
-// These two visit every branch in turn, and are described in request_dates.h.
+// These two visit each branch of the range in turn. Dates are the bytes of a pb::DateSet.
+//
+// The result's value holds the date of every ID that had been run when the call began. Its
+// intervals are in no order, and may overlap.
 std::unique_ptr<Call> used_dates_call(KeyRange range, Client::Callback done);
-std::unique_ptr<Call> bar_dates_call(std::string dates, Client::Callback done);
+// After kDone, an ID of one of these dates is too old to run there, unless it has a retry record.
+std::unique_ptr<Call> bar_dates_call(std::string dates, KeyRange range, Client::Callback done);
+// Joins the dates that were found in two ranges.
+void add_used_dates(const pb::DateSet& found, pb::DateSet& all);
+// The range whose branches must all be given these dates.
+KeyRange keys_to_bar(const std::string& dates);
 
 // These two convert between expiry times as callers see them, and as rows and messages hold them.
 inline std::optional<WallTime> expires_at(uint64_t expiry_ms) {

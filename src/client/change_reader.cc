@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 #include <utility>
 
 #include "base/probes.h"
@@ -16,11 +17,22 @@ using Kind = walk::Change::Kind;
 constexpr Duration kLeastTimeoutAfterRefusal = 5s;
 
 // Each answer may bring a window of rows, and lengthens a turn of its server. So most servers are
-// left alone at any time (journal/backups-of-one-instant.md).
-size_t most_beginnings_at_once(const routing::Directory& directory, bool with_rows) {
+// left alone at any time (journal/backups-of-one-instant.md). A request that is on its way costs
+// them nothing, so a reader that is further away has more of those.
+size_t most_beginnings_at_once(const Engine& engine, bool with_rows) {
   constexpr size_t kLeast = 4;
-  constexpr size_t kMost = 16;
-  return with_rows ? std::clamp(directory.servers().size() / 3, kLeast, kMost) : kMost;
+  constexpr size_t kMostAtServers = 16;
+  constexpr size_t kMost = 64;
+  // About how long a request stays at its server.
+  constexpr Duration kTimeAtServer = 1ms;
+  if (!with_rows) return kMostAtServers;
+  const auto& servers = engine.directory().servers();
+  Duration round_trip{};
+  for (const auto& server : servers | std::views::take(kMostAtServers)) {
+    round_trip = std::max(round_trip, engine.round_trip_to(server));
+  }
+  const size_t at_servers = std::clamp(servers.size() / 3, kLeast, kMostAtServers);
+  return std::min<size_t>(at_servers * (1 + round_trip / kTimeAtServer), kMost);
 }
 
 // A beginning has the top group, and is routed by its key. If a home does not have a cursor, each
@@ -182,7 +194,7 @@ void ChangeReader::begin_more() {
 }
 
 bool ChangeReader::begin_at(const std::string& key, const std::string& high) {
-  if (beginning_.size() >= most_beginnings_at_once(engine_.directory(), options_.with_rows)) {
+  if (beginning_.size() >= most_beginnings_at_once(engine_, options_.with_rows)) {
     return false;
   }
   const std::optional<routing::Owner> owner = engine_.routes().find(Position{key});

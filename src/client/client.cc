@@ -192,21 +192,12 @@ std::vector<CallTrace> Client::take_traces() {
   return runner != nullptr ? runner->take_traces() : std::vector<CallTrace>{};
 }
 
-Result RequestDates::find_used(Client& client, const KeyRange& keys) {
-  return client.impl_->await(&Engine::find_used_dates, keys);
-}
-
-void RequestDates::load_absent(Client& client, std::vector<Row> rows,
-                               std::optional<std::string> next_key, Client::Callback done) {
-  client.impl_->post(std::move(done), &Engine::load_absent, std::move(rows), std::move(next_key));
-}
-
 Result RequestDates::on_engine(Client& client, EngineCall call) {
   return client.impl_->await(std::move(call));
 }
 
-Result RequestDates::bar(Client& client, std::string dates) {
-  return client.impl_->await(&Engine::bar_dates, std::move(dates));
+void RequestDates::start_on_engine(Client& client, EngineCall call, Client::Callback done) {
+  client.impl_->post(std::move(done), std::move(call));
 }
 
 }  // namespace roamtree
