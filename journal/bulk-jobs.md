@@ -22,11 +22,13 @@ All are single runs on a machine of 32 cores whose load average was 12 to 69 fro
 | | | Just before this change | 41 | | 25 | 34 | 28 |
 | | | Now | 77 | 89 | 108 | 145 to 256 | 217 |
 | | 30 ms | Now | 46 | | 31 | 79 | 42 |
-| 3M, on ten cores | 2 ms | Now | 81 | 63 | 118 | 302 | 312 |
+| 3M | 2 ms | 9b24df91 | 22 | | | 30 | 27 |
+| | | Now, on ten cores | 81 | 63 | 118 | 302 | 312 |
+| | 30 ms | Now | 63 | | 41 | 139 | 69 |
 
 At 30 ms, 9b24df91 had loaded 5.5 and dumped 3.6 in an earlier measurement. A second load of the same file, which needs no move, made 158 at 1M and 117 at 3M.
 
-The command's own memory rose from 24 to 39 MB to 33 to 94 MB, and was the same for 1M and 3M rows.
+The command's own memory was 23 to 41 MB. It is now 33 to 101 MB, and about the same for 1M and 3M rows.
 
 | The repair of one server of four, beside 10,000 calls a second | MB a second | Writes' p50, before and during | Their p99 |
 |---|---|---|---|
@@ -69,6 +71,7 @@ A load that stops still names a number of first rows that are stored. If its fil
 ## What is left
 
 - **A load is short of eight times its old speed.** The command's own thread parses each row twice, and was busy for over half of the time. The check comes first, and nothing is stored meanwhile. Parsing on several threads, and sending packed rows, are the next steps.
+- At 30 ms a restore has a third of its speed at 2 ms. It makes some dozen steps in turn before and after its rows, which is the likely cause.
 - A load now fills the servers. What that does to other calls of the same owner was not measured.
 - A receiver takes one copy at a time, and the planner needs about 0.3 s to begin the next. That is most of the time for groups of 50 MB.
 - At 1,000 servers, a plan that grants the drains still takes over 50 ms. Real servers were not timed.
