@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "walk/spans.h"
 #include "walk/steps.h"
 
@@ -69,11 +71,12 @@ class AtomicCall final : public Call {
  public:
   // A call that has a `subject`, such as "The add", stands for one operation and not for its steps.
   AtomicCall(std::vector<AtomicStep> steps, AtomicOptions options, Client::Callback done,
-             std::string_view subject = "")
+             std::string_view subject, std::vector<uint32_t> order = {})
       : steps_(std::move(steps)),
         options_(std::move(options)),
         done_(std::move(done)),
-        subject_(subject) {}
+        subject_(subject),
+        order_(std::move(order)) {}
 
   std::string input_error() const override {
     if (subject_.empty()) return steps_error(steps_);
@@ -87,7 +90,7 @@ class AtomicCall final : public Call {
   bool is_empty() const override { return steps_.empty(); }
 
   void describe(pb::Continuation& continuation) const override {
-    describe_steps(pack_steps(steps_), continuation);
+    describe_steps(order_.empty() ? pack_steps(steps_) : pack_in_order(), continuation);
     if (const auto& id = wants_request_id() ? result_.request_id : options_.request_id) {
       continuation.mutable_write()->set_caller_id(id->bytes.data(), sizeof *id);
     }
@@ -96,13 +99,17 @@ class AtomicCall final : public Call {
     return options_.make_request_id && !options_.request_id;
   }
   void set_request_id(const RequestId& id) override { result_.request_id = id; }
-  void switch_to_request_id() override { options_.make_request_id = true; }
+  void switch_to_request_id() override {
+    options_.make_request_id = true;
+    order_.clear();
+  }
   bool should_give_up() const override { return may_be_given_up() && options_.should_give_up(); }
   bool may_be_given_up() const override { return options_.should_give_up != nullptr; }
 
   Next take(pb::Reply& reply) override {
     pb::StepResults results;
     if (!results.ParseFromString(reply.value())) return Next::kNothing;
+    if (!order_.empty()) restore_order(results);
     if (subject_.empty()) {
       bad_input_ = read_results(results, steps_, result_);
     } else if (results.has_failure()) {
@@ -126,10 +133,29 @@ class AtomicCall final : public Call {
   }
 
  private:
+  std::string pack_in_order() const {
+    std::string packed;
+    for (const uint32_t place : order_)
+      walk::append_step(walk::StepView::of(steps_[place]), packed);
+    return packed;
+  }
+
+  void restore_order(pb::StepResults& results) const {
+    const auto renumber = [&](auto& about) {
+      if (about.step() < order_.size()) about.set_step(order_[about.step()]);
+    };
+    if (results.has_failure()) renumber(*results.mutable_failure());
+    auto& outputs = *results.mutable_outputs();
+    std::ranges::for_each(outputs, renumber);
+    std::sort(outputs.pointer_begin(), outputs.pointer_end(),
+              [](const auto* a, const auto* b) { return a->step() < b->step(); });
+  }
+
   const std::vector<AtomicStep> steps_;
   AtomicOptions options_;
   const Client::Callback done_;
   const std::string_view subject_;
+  std::vector<uint32_t> order_;
   Result result_;
   std::string bad_input_;
 };
@@ -137,8 +163,9 @@ class AtomicCall final : public Call {
 }  // namespace
 
 std::unique_ptr<Call> atomic_call(std::vector<AtomicStep> steps, AtomicOptions options,
-                                  Client::Callback done) {
-  return std::make_unique<AtomicCall>(std::move(steps), std::move(options), std::move(done));
+                                  Client::Callback done, std::vector<uint32_t> order) {
+  return std::make_unique<AtomicCall>(std::move(steps), std::move(options), std::move(done), "",
+                                      std::move(order));
 }
 
 std::unique_ptr<Call> add_call(std::string key, int64_t delta, const AddOptions& options,

@@ -12,8 +12,9 @@
 
 namespace roamtree::client {
 
+// `order` is as in hot_keys.h.
 std::unique_ptr<Call> atomic_call(std::vector<AtomicStep> steps, AtomicOptions options,
-                                  Client::Callback done);
+                                  Client::Callback done, std::vector<uint32_t> order = {});
 std::unique_ptr<Call> add_call(std::string key, int64_t delta, const AddOptions& options,
                                Client::Callback done);
 std::unique_ptr<Call> touch_call(std::string key, Ttl ttl, TouchOptions options,

@@ -109,12 +109,13 @@ pb::RescueAnswer rescue_answer_of(const group::Group& group, bool with_claims) {
     adopted.set_number(partner.last_received.number());
   }
   if (!group.rescue().frozen()) return answer;
-  group.intents().visit_commits([&](const pb::CommitRecord& commit) {
-    for (const pb::CommitRecord::Intent& intent : commit.intents()) {
-      if (answer.committed_intents_size() == group::kMostRescuedCommits) return;
+  const group::Intents& intents = group.intents();
+  for (const auto& [key, attempt] : intents.commits_where([](const auto&) { return true; })) {
+    for (const pb::CommitRecord::Intent& intent : intents.find_commit(key, attempt)->intents()) {
+      if (answer.committed_intents_size() == group::kMostRescuedCommits) return answer;
       answer.add_committed_intents(intent.name());
     }
-  });
+  }
   return answer;
 }
 

@@ -46,6 +46,7 @@ class Meter {
  private:
   friend class Working;
   friend class Timing;
+  friend class FurtherWork;
 
   struct Kind {
     // In this round.
@@ -54,6 +55,9 @@ class Meter {
     // The mean of about the last `weight` pieces that were timed.
     double cost_ns = 0;
     double weight = 0;
+    // The time of its FurtherWork in this round, and the share of all time that such work takes.
+    Duration further{};
+    float further_share = 0;
 
     // Whether this piece should be timed. If so, so should each after it until `add` is called.
     bool is_due() { return timings_to_skip == 0 || --timings_to_skip == 0; }
@@ -135,6 +139,23 @@ class Timing {
   uint64_t count_;
   Instant began_ = kNever;
   Duration timed_before_{};
+};
+
+// While one exists, the process is doing more for pieces of work that have been counted already.
+// That is added to their cost. It always reads the clock, so one should stand for many pieces.
+class FurtherWork {
+ public:
+  FurtherWork(Meter& meter, Work work)
+      : meter_(meter), work_(work), began_(meter.clock_.now()), timed_before_(meter.timed_) {}
+  ~FurtherWork();
+  FurtherWork(const FurtherWork&) = delete;
+  FurtherWork& operator=(const FurtherWork&) = delete;
+
+ private:
+  Meter& meter_;
+  const Work work_;
+  const Instant began_;
+  const Duration timed_before_;
 };
 
 }  // namespace roamtree::flow

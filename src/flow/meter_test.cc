@@ -41,6 +41,19 @@ class Loop : public Clock {
   Instant now_{1h};
 };
 
+TEST(Meter, AddsFurtherWorkToTheCostOfThePiecesThatCausedIt) {
+  Loop loop;
+  const Signal& signal = loop.run(1s, [&] {
+    loop.sleep(500us);
+    for (int write = 0; write < 10; write++) loop.work(Work::kWrite, 10us);
+    const Working working(loop.meter);
+    const FurtherWork further_work(loop.meter, Work::kWrite);
+    loop.spend(200us);
+    loop.work(Work::kRead, 50us);
+  });
+  EXPECT_NEAR(signal.cost(Work::kWrite) / 1.0us, 30, 0.5);
+}
+
 TEST(Meter, TellsPacketsFromWorkAndCostsEachKind) {
   Loop loop;
   const Signal& signal = loop.run(1s, [&] {

@@ -25,7 +25,7 @@ enum class Work : uint8_t {
   kPacket,
   // A lookup or a scan that was shipped here, until it is answered.
   kRead,
-  // A write at its home, until it is proposed.
+  // A write at its home, until it is proposed, with all its requests to other groups.
   kWrite,
   // A committed write, which every replica applies and the home also answers.
   kApply,

@@ -39,6 +39,8 @@ class Evaluation {
     OwnedBranch* owned = nullptr;
     const pb::FetchedRow* fetched = nullptr;
     const tree::Node* leaf = nullptr;
+    // Its lower bound in that.
+    size_t index = 0;
     bool is_written = false;
     // Whether its leaf has a row for it, and whether that has expired. An expired row counts as
     // absent, so it must be erased even if a step fails: no later read may find it.
@@ -54,8 +56,8 @@ class Evaluation {
 
   Evaluation(tree::NodeSource& nodes, const Intents& intents) : nodes_(nodes), intents_(intents) {}
 
-  // `leaf_hint` is as in LoggedWrite.
-  void clear(NodeId leaf_hint);
+  // `leaf_hint` is as in LoggedWrite, and `index_hint` is a guess at the first key's place there.
+  void clear(NodeId leaf_hint, size_t index_hint = SIZE_MAX);
   // Until the next `clear`, the pins of this intent hold no step up.
   void ignore_pins_of(uint64_t intent) { own_intent_ = intent; }
   // `index` is the step's place in its write, and `owned` holds its key. The step's bytes must live
@@ -79,6 +81,8 @@ class Evaluation {
     size_t key = 0;
   };
 
+  // Where the key is in `keys_`, or is about to be added.
+  size_t place_of(std::string_view key);
   Key& add_step(uint32_t index, const walk::StepView& step);
   Verdict read_rows(uint64_t now_ms);
   // These return why the step failed, if it did.
@@ -91,11 +95,13 @@ class Evaluation {
   const Intents& intents_;
 
   NodeId leaf_hint_ = kNoNode;
+  size_t index_hint_ = SIZE_MAX;
   uint64_t own_intent_ = 0;
   // How many more keys the present series is to insert.
   uint32_t wanted_ = 0;
   std::vector<Step> steps_;
   std::vector<Key> keys_;
+  // Empty while the keys are few.
   absl::flat_hash_map<std::string_view, size_t> places_;
   // The sums that `add` steps have made.
   std::deque<std::string> sums_;

@@ -277,7 +277,7 @@ void Group::open_joint_commit(const pb::JointDecision& decision) {
   if (owned == nullptr || owned->epoch != decision.epoch() || !intents_.has_room()) return;
   pb::CommitRecord record = decision.record();
   if (marks_.last() != 0) record.set_label(marks_.label());
-  intents_.add(std::move(record));
+  intents_.add(record);
 }
 
 bool Group::begin(const pb::Config& config, tree::Edit& edit) {

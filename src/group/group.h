@@ -86,6 +86,9 @@ class Group {
   VisitPlan plan_visit(const LoggedWrite& write, uint64_t now_ms) const {
     return applier_.plan_visit(write, now_ms);
   }
+  bool seems_to_stop_here(const LoggedWrite& claim, uint64_t now_ms) const {
+    return applier_.seems_to_stop_here(claim, now_ms);
+  }
   // For a salvage that has lost retry records: no ID that may have been run is run again.
   void bar_used_dates() { time_.bar_all_used(); }
   // Begins to load the nodes that a write will need.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/bound.h"
+#include "base/check.h"
 #include "group/fingerprint.h"
 #include "tree/rows.h"
 #include "walk/continuation.h"
@@ -17,6 +18,9 @@ const Bound kMostBytes{"bytes in a group's intents", 16 << 20, /*least=*/2000};
 constexpr size_t kMostBytesInSlice = 1 << 20;
 // What an entry takes besides its keys and value. Replicas must agree on it, so it is no sizeof.
 constexpr size_t kBytesPerEntry = 256;
+// A pin is a dozen allocations, so some small ones are kept for reuse.
+constexpr size_t kMostSparePins = 256;
+constexpr size_t kMostBytesOfASparePin = 2 * kBytesPerEntry;
 
 size_t bytes_of(const pb::Pin& pin) {
   return kBytesPerEntry + pin.key().size() + pin.value().size() +
@@ -26,11 +30,12 @@ size_t bytes_of(const pb::Pin& pin) {
 // The same for a fetched row, for a change of one, and for a date.
 constexpr size_t kBytesPerDetail = 16;
 
-// That of a joint attempt is a sum, so that it can be kept up as the record grows.
-size_t bytes_of(const pb::CommitRecord& commit) {
-  if (commit.intents().empty() || commit.intents(0).rows().empty()) {
-    return kBytesPerEntry + commit.ByteSizeLong();
-  }
+bool is_joint(const pb::CommitRecord& commit) {
+  return !commit.intents().empty() && !commit.intents(0).rows().empty();
+}
+
+// This is a sum, so that it can be kept up as the record grows.
+size_t bytes_of_joint(const pb::CommitRecord& commit) {
   size_t bytes =
       kBytesPerEntry + commit.deciding_key().size() + kBytesPerDetail * commit.dates_ms_size();
   for (const pb::CommitRecord::Intent& intent : commit.intents()) {
@@ -110,7 +115,7 @@ bool Intents::blocks_despite(uint64_t intent, std::string_view key, Access acces
 
 bool Intents::blocks(std::string_view low, std::string_view high, Access access,
                      uint64_t last_arrival) const {
-  const auto has_any = [&](const Map<pb::Pin>& pins) {
+  const auto has_any = [&](const Pins& pins) {
     const auto entries = entries_in(pins, low, high);
     return std::any_of(entries.begin(), entries.end(),
                        [&](const auto& entry) { return entry.second.arrival <= last_arrival; });
@@ -121,7 +126,7 @@ bool Intents::blocks(std::string_view low, std::string_view high, Access access,
 
 std::optional<std::string_view> Intents::first_pinned(const KeyRange& range) const {
   std::optional<std::string_view> first;
-  for (const Map<pb::Pin>* pins : {&exclusive_, &shared_}) {
+  for (const Pins* pins : {&exclusive_, &shared_}) {
     const auto inside = entries_in(*pins, range.low, first.value_or(range.high));
     if (inside.begin() != inside.end()) first = inside.begin()->first.first;
   }
@@ -141,47 +146,60 @@ bool Intents::blocks(const LoggedWrite& write) const {
 void Intents::visit_pins(std::string_view low, std::string_view high, Access access,
                          PinVisitor visit) const {
   if (!is_below(low, high)) return;
-  for (const Map<pb::Pin>* pins : {&exclusive_, &shared_}) {
-    for (const auto& [name, pin] : entries_in(*pins, low, high)) visit(*pin.message, pin.arrival);
+  for (const Pins* pins : {&exclusive_, &shared_}) {
+    for (const auto& [name, entry] : entries_in(*pins, low, high)) visit(*entry.pin, entry.arrival);
     if (access == Access::kRead) return;
   }
 }
 
 const pb::Pin* Intents::find_pin(std::string_view key, uint64_t intent) const {
-  for (const Map<pb::Pin>* pins : {&exclusive_, &shared_}) {
+  for (const Pins* pins : {&exclusive_, &shared_}) {
     const auto found = pins->find(Name{key, intent});
-    if (found != pins->end()) return found->second.message.get();
+    if (found != pins->end()) return found->second.pin.get();
   }
   return nullptr;
 }
 
-void Intents::insert(pb::Pin pin, uint64_t arrival) {
-  const size_t bytes = bytes_of(pin);
-  auto message = std::make_unique<pb::Pin>(std::move(pin));
-  const Name name{message->key(), message->intent()};
-  Map<pb::Pin>& pins = message->is_exclusive() ? exclusive_ : shared_;
-  if (pins.try_emplace(name, Entry<pb::Pin>{std::move(message), arrival, bytes}).second) {
+std::unique_ptr<pb::Pin> Intents::make_pin() {
+  if (spare_pins_.empty()) return std::make_unique<pb::Pin>();
+  std::unique_ptr<pb::Pin> pin = std::move(spare_pins_.back());
+  spare_pins_.pop_back();
+  // Clearing a message frees those within it.
+  pb::Attempt* attempt = pin->release_attempt();
+  pin->Clear();
+  if (attempt != nullptr) attempt->Clear();
+  pin->set_allocated_attempt(attempt);
+  return pin;
+}
+
+void Intents::insert(std::unique_ptr<pb::Pin> pin, uint64_t arrival) {
+  const size_t bytes = bytes_of(*pin);
+  const Name name{pin->key(), pin->intent()};
+  Pins& pins = pin->is_exclusive() ? exclusive_ : shared_;
+  if (pins.try_emplace(name, Pinned{std::move(pin), arrival, bytes}).second) {
     bytes_ += bytes;
     pin_counts_[bucket_of(name.first)]++;
   }
 }
 
-template <typename Message>
-bool Intents::remove(Map<Message>& map, Name name) {
-  const auto found = map.find(name);
-  if (found == map.end()) return false;
+bool Intents::remove(Pins& pins, Name name) {
+  const auto found = pins.find(name);
+  if (found == pins.end()) return false;
   bytes_ -= found->second.bytes;
-  map.erase(found);
+  if (found->second.bytes <= kMostBytesOfASparePin && spare_pins_.size() < kMostSparePins) {
+    spare_pins_.push_back(std::move(found->second.pin));
+  }
+  pins.erase(found);
   return true;
 }
 
-void Intents::replace_pin(uint64_t intent, pb::Pin pin) {
+void Intents::replace_pin(uint64_t intent, std::unique_ptr<pb::Pin> pin) {
   uint64_t arrival = 0;
-  visit_pins(pin.key(), successor_of(pin.key()), Access::kWrite,
+  visit_pins(pin->key(), successor_of(pin->key()), Access::kWrite,
              [&](const pb::Pin& old, uint64_t its_arrival) {
                if (old.intent() == intent) arrival = its_arrival;
              });
-  remove_pin(pin.key(), intent);
+  remove_pin(pin->key(), intent);
   insert(std::move(pin), arrival);
 }
 
@@ -193,40 +211,67 @@ void Intents::remove_pin(std::string_view key, uint64_t intent) {
 }
 
 void Intents::shift_holds(absl::FunctionRef<void(pb::Pin&)> shift) {
-  for (auto& [name, entry] : exclusive_) shift(*entry.message);
+  for (auto& [name, entry] : exclusive_) shift(*entry.pin);
 }
 
 const pb::CommitRecord* Intents::find_commit(std::string_view deciding_key,
                                              uint64_t attempt) const {
   const auto found = commits_.find(Name{deciding_key, attempt});
-  return found == commits_.end() ? nullptr : found->second.message.get();
+  if (found == commits_.end()) return nullptr;
+  if (found->second.joint) return found->second.joint.get();
+  const auto record = std::span(found->second.packed).subspan(deciding_key.size());
+  RT_CHECK(found_commit_.ParseFromArray(record.data(), static_cast<int>(record.size())));
+  return &found_commit_;
 }
 
-void Intents::visit_commits(absl::FunctionRef<void(const pb::CommitRecord&)> visit) const {
-  for (const auto& [name, entry] : commits_) visit(*entry.message);
+const pb::CommitRecord* Intents::find_joint_commit(std::string_view deciding_key,
+                                                   uint64_t attempt) const {
+  const auto found = commits_.find(Name{deciding_key, attempt});
+  return found == commits_.end() ? nullptr : found->second.joint.get();
 }
 
-void Intents::add(pb::CommitRecord commit) {
-  const size_t bytes = bytes_of(commit);
-  auto message = std::make_unique<pb::CommitRecord>(std::move(commit));
-  const Name name{message->deciding_key(), message->attempt()};
-  if (commits_.try_emplace(name, Entry<pb::CommitRecord>{std::move(message), 0, bytes}).second) {
-    bytes_ += bytes;
+std::vector<Intents::Name> Intents::commits_where(
+    absl::FunctionRef<bool(const Name&)> is_wanted) const {
+  std::vector<Name> names;
+  for (const auto& [name, commit] : commits_) {
+    if (is_wanted(name)) names.push_back(name);
   }
+  std::ranges::sort(names);
+  return names;
+}
+
+std::vector<Intents::Name> Intents::commits_in(const KeyRange& keys) const {
+  return commits_where([&](const Name& name) { return keys.contains(name.first); });
+}
+
+void Intents::add(const pb::CommitRecord& commit) {
+  const std::string& key = commit.deciding_key();
+  const size_t record_bytes = is_joint(commit) ? 0 : commit.ByteSizeLong();
+  Commit entry{std::vector<char>(key.size() + record_bytes), {}, kBytesPerEntry + record_bytes};
+  char* const record = std::ranges::copy(key, entry.packed.data()).out;
+  if (is_joint(commit)) {
+    entry.joint = std::make_unique<pb::CommitRecord>(commit);
+    entry.bytes = bytes_of_joint(commit);
+  } else {
+    commit.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(record));
+  }
+  const Name name{{entry.packed.data(), key.size()}, commit.attempt()};
+  const auto [added, is_new] = commits_.try_emplace(name, std::move(entry));
+  if (is_new) bytes_ += added->second.bytes;
 }
 
 void Intents::add_to_commit(const pb::CommitRecord& commit, std::span<FetchedChange> changes,
                             uint64_t date_ms) {
   auto& entry = commits_.at(Name{commit.deciding_key(), commit.attempt()});
   size_t added = 0;
-  for (pb::CommitRecord::Intent& intent : *entry.message->mutable_intents()) {
+  for (pb::CommitRecord::Intent& intent : *entry.joint->mutable_intents()) {
     for (pb::FetchedRow& row : *intent.mutable_rows()) {
       const auto found = std::ranges::find(changes, &row, &FetchedChange::row);
       if (found != changes.end()) added += make_change(std::move(found->change), row);
     }
   }
   if (date_ms != 0 && (commit.dates_ms().empty() || *commit.dates_ms().rbegin() != date_ms)) {
-    entry.message->add_dates_ms(date_ms);
+    entry.joint->add_dates_ms(date_ms);
     added += kBytesPerDetail;
   }
   entry.bytes += added;
@@ -234,24 +279,29 @@ void Intents::add_to_commit(const pb::CommitRecord& commit, std::span<FetchedCha
 }
 
 void Intents::remove_commit(std::string_view deciding_key, uint64_t attempt) {
-  remove(commits_, {deciding_key, attempt});
+  const auto found = commits_.find(Name{deciding_key, attempt});
+  if (found == commits_.end()) return;
+  bytes_ -= found->second.bytes;
+  commits_.erase(found);
 }
 
 void Intents::export_to(pb::IntentTable& table, const KeyRange& keys) const {
   visit_pins(keys.low, keys.high, Access::kWrite,
              [&](const pb::Pin& pin, uint64_t /*arrival*/) { *table.add_pins() = pin; });
-  for (const auto& [name, commit] : entries_in(commits_, keys.low, keys.high)) {
-    *table.add_commits() = *commit.message;
+  for (const auto& [key, attempt] : commits_in(keys)) {
+    *table.add_commits() = *find_commit(key, attempt);
   }
 }
 
 bool Intents::fit_in_slice(const KeyRange& keys) const {
-  return bytes_in(exclusive_, keys) + bytes_in(shared_, keys) + bytes_in(commits_, keys) <=
-         kMostBytesInSlice;
+  if (bytes_ <= kMostBytesInSlice) return true;
+  size_t bytes = bytes_in(exclusive_, keys) + bytes_in(shared_, keys);
+  for (const auto& [name, commit] : commits_) bytes += keys.contains(name.first) ? commit.bytes : 0;
+  return bytes <= kMostBytesInSlice;
 }
 
 void Intents::import_from(const pb::IntentTable& table) {
-  for (const pb::Pin& pin : table.pins()) insert(pin, /*arrival=*/0);
+  for (const pb::Pin& pin : table.pins()) insert(std::make_unique<pb::Pin>(pin), /*arrival=*/0);
   for (const pb::CommitRecord& commit : table.commits()) add(commit);
 }
 
@@ -268,7 +318,7 @@ void Intents::forget(const KeyRange& keys) {
   });
   forget_in(exclusive_);
   forget_in(shared_);
-  forget_in(commits_);
+  for (const auto& [key, attempt] : commits_in(keys)) remove_commit(key, attempt);
 }
 
 bool is_well_formed(const pb::IntentTable& table, const KeyRange& keys) {

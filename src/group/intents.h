@@ -18,6 +18,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <array>
@@ -27,6 +28,7 @@
 #include <span>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "base/keys.h"
 #include "group/logged_write.h"
@@ -51,6 +53,8 @@ class Intents final : public tree::KeptRows {
   // A pin's *arrival* is the value of `arrivals` just after it was added, or zero if it came from a
   // checkpoint or with a slice. That is not replicated.
   using PinVisitor = absl::FunctionRef<void(const pb::Pin& pin, uint64_t arrival)>;
+  // A key, and the name of an intent or of an attempt.
+  using Name = std::pair<std::string_view, uint64_t>;
 
   bool has_pins() const { return !exclusive_.empty() || !shared_.empty(); }
   bool empty() const { return !has_pins() && commits_.empty(); }
@@ -81,19 +85,25 @@ class Intents final : public tree::KeptRows {
                   PinVisitor visit) const;
   // Null if the intent has no pin on the key.
   const pb::Pin* find_pin(std::string_view key, uint64_t intent) const;
+  // An empty pin, which may have the memory of one that has been removed.
+  std::unique_ptr<pb::Pin> make_pin();
   // No pin may block the new one.
-  void add(pb::Pin pin) { insert(std::move(pin), ++arrivals_); }
+  void add(std::unique_ptr<pb::Pin> pin) { insert(std::move(pin), ++arrivals_); }
   // The new pin takes over the arrival of the one that the intent has on its key.
-  void replace_pin(uint64_t intent, pb::Pin pin);
+  void replace_pin(uint64_t intent, std::unique_ptr<pb::Pin> pin);
   void remove_pin(std::string_view key, uint64_t intent);
   // Moves the ends of the holds that the pins would write (hold_shift.h).
   void shift_holds(absl::FunctionRef<void(pb::Pin&)> shift);
 
   // Commit records.
 
+  // Null if there is none. The record is valid until the next call.
   const pb::CommitRecord* find_commit(std::string_view deciding_key, uint64_t attempt) const;
-  void visit_commits(absl::FunctionRef<void(const pb::CommitRecord&)> visit) const;
-  void add(pb::CommitRecord commit);
+  // Null unless it is that of a joint attempt. The record is valid until it is removed.
+  const pb::CommitRecord* find_joint_commit(std::string_view deciding_key, uint64_t attempt) const;
+  // In order. Their keys are valid until the records are removed.
+  std::vector<Name> commits_where(absl::FunctionRef<bool(const Name&)> is_wanted) const;
+  void add(const pb::CommitRecord& commit);
   // Adds a member's changes to the rows of a joint attempt's record, which must be in this table.
   // `date_ms` is that of its caller's request ID, or zero.
   void add_to_commit(const pb::CommitRecord& commit, std::span<FetchedChange> changes,
@@ -109,27 +119,36 @@ class Intents final : public tree::KeptRows {
   void forget(const KeyRange& keys);
 
  private:
-  // A key, whose bytes belong to the entry, and the name of an intent or of an attempt.
-  using Name = std::pair<std::string_view, uint64_t>;
   // Clang 16 miscompiles the maps below if these members have default values.
-  template <typename Message>
-  struct Entry {
-    std::unique_ptr<Message> message;
+  struct Pinned {
+    std::unique_ptr<pb::Pin> pin;
     uint64_t arrival;
     size_t bytes;
   };
-  template <typename Message>
-  using Map = absl::btree_map<Name, Entry<Message>>;
+  // Only a home ever reads most records, and that once. So they are kept serialized.
+  struct Commit {
+    // The deciding key, and then the record unless it is a joint attempt's.
+    std::vector<char> packed;
+    std::unique_ptr<pb::CommitRecord> joint;
+    size_t bytes;
+  };
+  struct HashOfAttempt {
+    size_t operator()(const Name& name) const { return absl::HashOf(name.second); }
+  };
+  // In both kinds of map, the bytes of a name's key belong to its entry.
+  using Pins = absl::btree_map<Name, Pinned>;
 
-  void insert(pb::Pin pin, uint64_t arrival);
-  // False if there was no such entry.
-  template <typename Message>
-  bool remove(Map<Message>& map, Name name);
+  void insert(std::unique_ptr<pb::Pin> pin, uint64_t arrival);
+  // False if there was no such pin.
+  bool remove(Pins& pins, Name name);
   size_t bucket_of(std::string_view key) const;
+  std::vector<Name> commits_in(const KeyRange& keys) const;
 
-  Map<pb::Pin> exclusive_;
-  Map<pb::Pin> shared_;
-  Map<pb::CommitRecord> commits_;
+  Pins exclusive_;
+  Pins shared_;
+  std::vector<std::unique_ptr<pb::Pin>> spare_pins_;
+  absl::flat_hash_map<Name, Commit, HashOfAttempt> commits_;
+  mutable pb::CommitRecord found_commit_;
   // By a hash of the key: how many pins there are. Most searches need look no further.
   std::array<uint32_t, 1024> pin_counts_{};
   // About the memory that they take. The figure is the same on every replica.

@@ -9,6 +9,7 @@ constexpr int kSecondLevel = 2;
 
 // A guess, by the leaf as it is before the writes ahead of this one.
 bool will_change(const LoggedWrite& write, bool has_row) {
+  if (write.kind == pb::Write::PREPARE) return false;
   return write.kind == pb::Write::PUT || has_row == (write.kind == pb::Write::DELETE);
 }
 

@@ -84,10 +84,14 @@ void RowEdits::make_splices() {
   }
   splices_.clear();
   std::string_view bytes = row_bytes_;
-  for (const auto& [owned, leaf, of_row] : changes_) {
+  const tree::Node* last_leaf = nullptr;
+  for (const auto& [owned, leaf, of_row, guess] : changes_) {
     const tree::Row& row = of_row.row;
+    // Neighbours that are inserted together have the same place.
+    const bool follows = std::exchange(last_leaf, leaf) == leaf && guess == SIZE_MAX;
+    const size_t index = leaf->lower_bound(row.key, follows ? splices_.back().index : guess);
     tree::Splice& splice = splices_.emplace_back();
-    splice.index = leaf->lower_bound(row.key);
+    splice.index = index;
     splice.removes = leaf->key_is(splice.index, row.key);
     if (of_row.kind == tree::RowChange::Kind::kPut) {
       splice.adds = {bytes.substr(0, row.key.size()),
@@ -98,7 +102,7 @@ void RowEdits::make_splices() {
 }
 
 bool RowEdits::stage_by_copying(tree::Edit& edit, std::span<Change> changes) {
-  for (auto& [owned, leaf, of_row] : changes) {
+  for (auto& [owned, leaf, of_row, guess] : changes) {
     if (std::exchange(leaf, nullptr) == nullptr) continue;
     tree::Branch& branch = copy_of(*owned);
     const bool is_put = of_row.kind == tree::RowChange::Kind::kPut;

@@ -17,9 +17,10 @@ class RowEdits {
  public:
   void clear();
   // `leaf` covers the row, whose bytes must live until `stage`. No key may be given twice, and one
-  // that is to be erased must be present.
-  void add(OwnedBranch& owned, const tree::Node& leaf, const tree::RowChange& change) {
-    changes_.push_back({&owned, &leaf, change});
+  // that is to be erased must be present. `guess` is as in Node::lower_bound.
+  void add(OwnedBranch& owned, const tree::Node& leaf, const tree::RowChange& change,
+           size_t guess = SIZE_MAX) {
+    changes_.push_back({&owned, &leaf, change, guess});
   }
   // Has the range erased, as by Edit::erase_range. That comes before the changes to rows.
   void add_range(OwnedBranch& owned, const KeyRange& range, uint64_t now_ms) {
@@ -46,6 +47,7 @@ class RowEdits {
     // Null once the change has been made by copying.
     const tree::Node* leaf;
     tree::RowChange of_row;
+    size_t guess;
   };
 
   bool stage_in_place(tree::Edit& edit);

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/probes.h"
+#include "group/foresight.h"
 #include "group/retry_records.h"
 
 namespace roamtree::group {
@@ -12,6 +13,7 @@ namespace {
 using ChangeKind = tree::RowChange::Kind;
 
 constexpr int kLocal = -1;
+constexpr int kUnlisted = -1;
 // Holds that are made together begin together, at the latest time that any of their groups gives.
 // A group does not follow a time that is further ahead of its own than this, since a wrong time
 // must not spread.
@@ -49,27 +51,32 @@ void parse_coordination(const LoggedWrite& write, Message& message) {
 
 }  // namespace
 
-void StepRun::clear(NodeId leaf_hint) {
-  evaluation_.clear(leaf_hint);
+void StepRun::begin(const LoggedWrite& write) {
+  clear();
+  evaluation_.clear(write.leaf_hint,
+                    write.foresight != nullptr ? write.foresight->row.index : SIZE_MAX);
+}
+
+void StepRun::clear() {
   edits_.clear();
   new_pins_.clear();
-  new_commit_.reset();
+  new_commit_.Clear();
   joint_commit_ = nullptr;
   fetched_changes_.clear();
   member_date_ms_.reset();
   resolved_pins_.clear();
   changes_in_turn_.clear();
-  first_values_.clear();
+  if (!first_values_.empty()) first_values_.clear();
   moved_ends_.clear();
 }
 
 Verdict StepRun::decide(const LoggedWrite& write, std::string_view steps, uint64_t now_ms) {
-  clear(write.leaf_hint);
+  begin(write);
   results_.Clear();
   decision_.Clear();
   if (!write.coordination.empty()) {
     parse_coordination(write, decision_);
-    results_.Swap(decision_.mutable_results());
+    if (decision_.has_results()) results_.Swap(decision_.mutable_results());
     if (results_.has_failure()) return Verdict::kFailed;
     // The key may have been in another group meanwhile, which has called the attempt aborted.
     const bool has_moved = branches_.find(Position{write.key})->epoch != decision_.epoch();
@@ -99,12 +106,14 @@ bool StepRun::divides_a_series(std::string_view steps) const {
 
 bool StepRun::would_fail(std::string_view steps, uint64_t now_ms) const {
   trial_.clear(kNoNode);
+  bool has_condition = false;
   for (walk::StepReader reader(steps); const std::optional<walk::StepView> step = reader.next();) {
     if (OwnedBranch* owned = branches_.find_served(step->key)) {
       trial_.add(reader.index(), *step, *owned);
+      has_condition |= step->has_condition();
     }
   }
-  if (divides_a_series(steps)) return false;
+  if (!has_condition || divides_a_series(steps)) return false;
   pb::StepResults results;
   return trial_.run(now_ms, now_ms, level_, results) == Verdict::kFailed;
 }
@@ -112,7 +121,7 @@ bool StepRun::would_fail(std::string_view steps, uint64_t now_ms) const {
 // False if the write is a member of a joint attempt whose record can no longer take its changes.
 bool StepRun::find_joint_commit() {
   if (decision_.joint_attempt() == 0) return true;
-  joint_commit_ = intents_.find_commit(decision_.joint_key(), decision_.joint_attempt());
+  joint_commit_ = intents_.find_joint_commit(decision_.joint_key(), decision_.joint_attempt());
   return joint_commit_ != nullptr && branches_.find_served(decision_.joint_key()) != nullptr &&
          std::max<uint64_t>(joint_commit_->label(), 1) == marks_.label();
 }
@@ -199,13 +208,13 @@ void StepRun::write_rows() {
   for (const Evaluation::Key& key : evaluation_.keys()) {
     if (key.fetched != nullptr) continue;
     if (key.value && key.change != pb::Pin::NONE) {
-      if (key.has_expired_row) given_ends_.note_expiry(*key.leaf, key.leaf->lower_bound(key.key));
+      if (key.has_expired_row) given_ends_.note_expiry(*key.leaf, key.index);
       const tree::Origin origin = key.is_new_hold ? origin_of_new_hold(level_) : key.origin;
       edits_.add(*key.owned, *key.leaf,
-                 {ChangeKind::kPut, {key.key, *key.value, key.expiry_ms, origin}});
+                 {ChangeKind::kPut, {key.key, *key.value, key.expiry_ms, origin}}, key.index);
     } else if (key.has_row && !key.value) {
       const ChangeKind kind = key.has_expired_row ? ChangeKind::kExpire : ChangeKind::kDelete;
-      edits_.add(*key.owned, *key.leaf, {kind, {.key = key.key}});
+      edits_.add(*key.owned, *key.leaf, {kind, {.key = key.key}}, key.index);
     }
   }
 }
@@ -213,32 +222,38 @@ void StepRun::write_rows() {
 // An intent that only reads is not listed, since for it to abort is the same as to commit.
 void StepRun::record_commit(std::string_view deciding_key, std::string_view steps,
                             uint64_t holds_from_ms) {
-  std::vector<std::string> keys(decision_.parts_size());
-  std::vector<bool> writes(decision_.parts_size());
-  for (walk::StepReader reader(steps); const std::optional<walk::StepView> step = reader.next();) {
-    const int part = reader.index() < part_of_step_.size() ? part_of_step_[reader.index()] : kLocal;
-    if (part == kLocal) continue;
-    walk::append_step({.key = step->key}, keys[part]);
-    if (step->writes()) writes[part] = true;
-  }
-  pb::CommitRecord commit;
+  const auto for_each_far_step = [&](auto use) {
+    for (walk::StepReader reader(steps); const auto step = reader.next();) {
+      if (reader.index() >= part_of_step_.size()) return;
+      if (const int part = part_of_step_[reader.index()]; part != kLocal) use(*step, part);
+    }
+  };
+  place_of_part_.assign(decision_.parts_size(), kUnlisted);
+  for_each_far_step([&](const walk::StepView& step, int part) {
+    if (step.writes()) place_of_part_[part] = 0;
+  });
+  pb::CommitRecord& commit = new_commit_;
   for (int part = 0; part < decision_.parts_size(); part++) {
-    if (!writes[part] || (planted(Bug::kCommitOneIntent) && !commit.intents().empty())) continue;
+    int& place = place_of_part_[part];
+    if (planted(Bug::kCommitOneIntent) && !commit.intents().empty()) place = kUnlisted;
+    if (place == kUnlisted) continue;
+    place = commit.intents_size();
     pb::CommitRecord::Intent& intent = *commit.add_intents();
     intent.set_name(decision_.parts(part).intent());
     intent.set_behind_ms(decision_.parts(part).behind_ms());
-    intent.set_keys(std::move(keys[part]));
   }
-  if (commit.intents().empty()) return;
+  for_each_far_step([&](const walk::StepView& step, int part) {
+    if (place_of_part_[part] == kUnlisted) return;
+    walk::append_key(step.key, *commit.mutable_intents(place_of_part_[part])->mutable_keys());
+  });
   commit.mutable_deciding_key()->assign(deciding_key);
   commit.set_attempt(decision_.attempt());
   commit.set_holds_from_ms(holds_from_ms);
   if (marks_.last() != 0) commit.set_label(marks_.label());
-  new_commit_ = std::move(commit);
 }
 
 Verdict StepRun::prepare(const LoggedWrite& write, const pb::Prepare& request, uint64_t now_ms) {
-  clear(write.leaf_hint);
+  begin(write);
   part_result_.Clear();
   sharer_of_key_.clear();
   int sharer = 0;
@@ -274,7 +289,7 @@ Verdict StepRun::prepare(const LoggedWrite& write, const pb::Prepare& request, u
   part_result_.set_intent(request.intent());
   for (const Evaluation::Key& key : evaluation_.keys()) {
     sharer = sharer_of_key_[new_pins_.size()];
-    pb::Pin& pin = new_pins_.emplace_back();
+    pb::Pin& pin = *new_pins_.emplace_back(intents_.make_pin());
     pin.mutable_key()->assign(key.key);
     pin.set_intent(request.intent() + sharer);
     *pin.mutable_attempt() =
@@ -293,7 +308,7 @@ Verdict StepRun::prepare(const LoggedWrite& write, const pb::Prepare& request, u
 }
 
 Verdict StepRun::resolve(const LoggedWrite& write) {
-  clear(write.leaf_hint);
+  begin(write);
   part_result_.Clear();
   parse_coordination(write, resolution_);
   const pb::Resolution& resolution = resolution_;
@@ -320,6 +335,7 @@ Verdict StepRun::resolve(const LoggedWrite& write) {
                        resolved_pins_.end());
   if (!resolution.commits()) return Verdict::kPassed;
 
+  last_leaf_ = nodes_.peek(write.leaf_hint);
   bool is_complete = true;
   for (const ResolvedPin& resolved : resolved_pins_) {
     const pb::Pin* pin = intents_.find_pin(resolved.name.first, resolved.name.second);
@@ -334,9 +350,17 @@ Verdict StepRun::resolve(const LoggedWrite& write) {
   return is_complete ? Verdict::kPassed : Verdict::kNodeMissing;
 }
 
+// Null if a node is missing.
+const tree::Node* StepRun::leaf_of(std::string_view key, const OwnedBranch& owned) {
+  if (last_leaf_ == nullptr || !last_leaf_->is_leaf() || !last_leaf_->covers(Position{key})) {
+    last_leaf_ = tree::descend(nodes_, owned.branch, Position{key});
+  }
+  return last_leaf_;
+}
+
 // False if a node is missing. Only a salvage can have taken the pinned row away.
 bool StepRun::commit_pin(const pb::Pin& pin, const ResolvedPin& resolved, OwnedBranch& owned) {
-  const tree::Node* leaf = tree::descend(nodes_, owned.branch, Position{pin.key()});
+  const tree::Node* leaf = leaf_of(pin.key(), owned);
   if (leaf == nullptr) return false;
   tree::Row row{pin.key(), pin.value(), pin.expiry_ms(), origin_of(pin)};
   if (pin.holds_from_ms() != 0) {
@@ -362,7 +386,7 @@ bool StepRun::commit_pin(const pb::Pin& pin, const ResolvedPin& resolved, OwnedB
 
 // False if a node is missing.
 bool StepRun::commit_fetched(const pb::FetchedRow& fetched, OwnedBranch& owned) {
-  const tree::Node* leaf = tree::descend(nodes_, owned.branch, Position{fetched.key()});
+  const tree::Node* leaf = leaf_of(fetched.key(), owned);
   if (leaf == nullptr) return false;
   std::optional<tree::Row> row = leaf->find(fetched.key());
   const bool had_row = row.has_value();
@@ -396,7 +420,7 @@ bool StepRun::commit_fetched(const pb::FetchedRow& fetched, OwnedBranch& owned) 
 
 bool StepRun::commit() {
   if (member_date_ms_) intents_.add_to_commit(*joint_commit_, fetched_changes_, *member_date_ms_);
-  for (pb::Pin& pin : new_pins_) {
+  for (std::unique_ptr<pb::Pin>& pin : new_pins_) {
     if (replaced_intent_ != 0) {
       intents_.replace_pin(replaced_intent_, std::move(pin));
     } else {
@@ -405,7 +429,7 @@ bool StepRun::commit() {
   }
   for (const ResolvedPin& pin : resolved_pins_)
     intents_.remove_pin(pin.name.first, pin.name.second);
-  if (new_commit_) intents_.add(std::move(*new_commit_));
+  if (!new_commit_.intents().empty()) intents_.add(new_commit_);
   given_ends_.note_moved(moved_ends_);
   return edits_.commit();
 }

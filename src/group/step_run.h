@@ -8,6 +8,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <memory>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -48,7 +49,7 @@ class StepRun {
   uint64_t unbarred_date_ms() const { return decision_.unbarred_date_ms(); }
 
   // Makes a run that changes nothing.
-  void clear(NodeId leaf_hint = kNoNode);
+  void clear();
   // Has the run also erase a range in which no key is pinned.
   void erase_range(OwnedBranch& owned, const KeyRange& range, uint64_t now_ms) {
     edits_.add_range(owned, range, now_ms);
@@ -76,7 +77,9 @@ class StepRun {
   const pb::PartResult& part_result() const { return part_result_; }
 
   // False if the run would add to the intents, and they are full.
-  bool has_room() const { return (new_pins_.empty() && !new_commit_) || intents_.has_room(); }
+  bool has_room() const {
+    return (new_pins_.empty() && new_commit_.intents().empty()) || intents_.has_room();
+  }
   [[nodiscard]] bool stage(tree::Edit& edit, FeatureLevel level) {
     return edits_.stage(edit, level);
   }
@@ -93,6 +96,7 @@ class StepRun {
     auto operator<=>(const ResolvedPin&) const = default;
   };
 
+  void begin(const LoggedWrite& write);
   bool add_local_steps(std::string_view steps);
   bool has_small_result(std::string_view steps);
   // Whether only some candidates of a series are served here.
@@ -102,6 +106,7 @@ class StepRun {
   void erase_expired_rows();
   void write_rows();
   void record_commit(std::string_view deciding_key, std::string_view steps, uint64_t holds_from_ms);
+  const tree::Node* leaf_of(std::string_view key, const OwnedBranch& owned);
   bool commit_pin(const pb::Pin& pin, const ResolvedPin& resolved, OwnedBranch& owned);
   bool commit_fetched(const pb::FetchedRow& fetched, OwnedBranch& owned);
 
@@ -125,16 +130,21 @@ class StepRun {
   std::vector<int> part_of_step_;
   // For each key of a PREPARE, how many of its further attempts have begun by that key's step.
   std::vector<int> sharer_of_key_;
-  std::vector<pb::Pin> new_pins_;
+  std::vector<std::unique_ptr<pb::Pin>> new_pins_;
   // Unless this is zero, each of those replaces a pin of this intent.
   uint64_t replaced_intent_ = 0;
-  std::optional<pb::CommitRecord> new_commit_;
+  // There is none unless it lists an intent.
+  pb::CommitRecord new_commit_;
+  // For each part of the decision, its place in that record, or kUnlisted.
+  std::vector<int> place_of_part_;
   // The record of the joint attempt of which the write is a member, and what it adds to that.
   const pb::CommitRecord* joint_commit_ = nullptr;
   std::vector<FetchedChange> fetched_changes_;
   std::optional<uint64_t> member_date_ms_;
   pb::Resolution resolution_;
   std::vector<ResolvedPin> resolved_pins_;
+  // That of the last of those to be committed, or the one that the write hints at.
+  const tree::Node* last_leaf_ = nullptr;
   std::vector<walk::Change> changes_in_turn_;
   // The values of the fetched rows, which the edit may move.
   std::deque<std::string> first_values_;

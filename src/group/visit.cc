@@ -40,6 +40,19 @@ class ClaimSearch final : private SpanKeys {
     return plan;
   }
 
+  // Whether the present span has a run at its far end, in the branch of its place.
+  bool ends_with_run() {
+    const pb::Place& place = travel_.place();
+    span_ = walk::span_at(travel_, place.span());
+    if (span_ == nullptr || travel_.apart() || !begin_run(place.offset()) ||
+        place.offset() + run_length() > walk::size_of(*span_)) {
+      return false;
+    }
+    const tree::Branch* const first = branch_;
+    return search(place.span(), walk::size_of(*span_) - run_length()).verdict == Found::kFree &&
+           branch_ == first;
+  }
+
  private:
   VisitPlan search_spans() {
     pb::Place place = travel_.place();
@@ -146,11 +159,12 @@ class ClaimSearch final : private SpanKeys {
     }
     const uint32_t count = run_length();
     const uint32_t size = walk::size_of(*span_);
-    size_t last = leaf_->lower_bound(key_) + count - 1;
+    size_t last = leaf_->lower_bound(key_, index_ + 1) + count - 1;
     for (; last < leaf_->count() && start + count <= size; last += count, start += count) {
       walk::advance_key(*span_, start + count - 1, key_);
       if (!leaf_->key_is(last, key_)) break;
     }
+    index_ = std::min(last, leaf_->count());
     if (start == run_start_) return start;
     RT_REACHED("claim: taken runs were skipped without a search");
     if (last < leaf_->count()) return start;
@@ -181,11 +195,15 @@ class ClaimSearch final : private SpanKeys {
     walk::spell_key(*span_, offset, key_);
     if (!branch_->range.contains(key_)) return State::kElsewhere;
     if (leaf_ == nullptr || !leaf_->covers(Position{key_})) {
-      leaf_ = tree::descend(group_.nodes, *branch_, Position{key_});
+      leaf_ = group_.nodes.peek(leaf_ == nullptr ? group_.leaf_hint : leaf_->right());
+      if (leaf_ == nullptr || !leaf_->is_leaf() || !leaf_->covers(Position{key_})) {
+        leaf_ = tree::descend(group_.nodes, *branch_, Position{key_});
+      }
       if (leaf_ == nullptr) return State::kMissing;
       leaves_++;
     }
-    const std::optional<tree::Row> row = leaf_->find(key_);
+    index_ = leaf_->lower_bound(key_, index_);
+    const std::optional<tree::Row> row = leaf_->row_at(index_, key_);
     const bool is_present = row && !RT_REACHED_IF("claim: a hold had ended",
                                                   tree::has_expired(row->expiry, group_.now_ms));
     if (group_.intents.has_pins() &&
@@ -206,6 +224,8 @@ class ClaimSearch final : private SpanKeys {
   uint32_t run_start_ = 0;
   const tree::Branch* branch_ = nullptr;
   const tree::Node* leaf_ = nullptr;
+  // A guess at the place of the next key to be probed.
+  size_t index_ = SIZE_MAX;
   size_t leaves_ = 0;
   size_t leaves_skimmed_ = 0;
   std::string key_;
@@ -336,6 +356,11 @@ VisitPlan plan_take(const pb::Travel& travel, const Visited& group) {
 VisitPlan plan_visit(pb::Write::Kind kind, const pb::Travel& travel, const Visited& group) {
   if (kind == pb::Write::CLAIM) return ClaimSearch(travel, group).plan();
   return kind == pb::Write::TAKE ? plan_take(travel, group) : plan_erasure(travel, group);
+}
+
+bool seems_to_stop_here(const pb::Travel& claim, const Visited& group) {
+  return ClaimSearch(claim, group).ends_with_run() ||
+         !ClaimSearch(claim, group).plan().result.has_next();
 }
 
 }  // namespace roamtree::group

@@ -34,6 +34,8 @@ struct Visited {
   uint64_t now_ms = 0;
   // For a take whose client has found no row from its place up to this key. Otherwise empty.
   std::string_view empty_until;
+  // As in LoggedWrite.
+  NodeId leaf_hint = kNoNode;
 };
 
 struct VisitPlan {
@@ -49,5 +51,8 @@ struct VisitPlan {
 
 // The group must serve the key of the travel's place.
 VisitPlan plan_visit(pb::Write::Kind kind, const pb::Travel& travel, const Visited& group);
+// Whether a claim would stop in this group. It is only a guess, which is quicker than planning if
+// the first span ends in free keys.
+bool seems_to_stop_here(const pb::Travel& claim, const Visited& group);
 
 }  // namespace roamtree::group

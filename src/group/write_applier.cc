@@ -240,7 +240,14 @@ VisitPlan WriteApplier::plan_visit(const LoggedWrite& write, uint64_t now_ms) co
   const std::string_view empty_until = level_ >= kScouts ? write.next_key : "";
   return group::plan_visit(
       write.kind, *travel,
-      {nodes_, owned_branches_, intents_, gapless_leaves_, now_ms, empty_until});
+      {nodes_, owned_branches_, intents_, gapless_leaves_, now_ms, empty_until, write.leaf_hint});
+}
+
+bool WriteApplier::seems_to_stop_here(const LoggedWrite& claim, uint64_t now_ms) const {
+  const std::optional<pb::Travel> travel = walk::parse_travel(claim.kind, claim.key, claim.value);
+  RT_CHECK(travel.has_value());
+  return group::seems_to_stop_here(*travel,
+                                   {nodes_, owned_branches_, intents_, gapless_leaves_, now_ms});
 }
 
 bool WriteApplier::visit(const LoggedWrite& write, tree::Edit& edit, ApplyResult& apply_result) {

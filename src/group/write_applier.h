@@ -111,6 +111,7 @@ class WriteApplier {
     return step_run_.would_fail(steps, now_ms);
   }
   VisitPlan plan_visit(const LoggedWrite& write, uint64_t now_ms) const;
+  bool seems_to_stop_here(const LoggedWrite& claim, uint64_t now_ms) const;
   void prefetch(const LoggedWrite& write) const;
 
  private:

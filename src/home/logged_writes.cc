@@ -22,10 +22,8 @@ constexpr uint64_t kScatter = 0x9e3779b97f4a7c15;
 // Calls `use` with the key's hash and the end of each row that the write gives a time to live.
 template <typename Use>
 void for_each_hold(const group::LoggedWrite& write, Use use) {
-  if (write.kind == pb::Write::CLAIM) {
-    if (write.ttl_ms != 0) use(kAnyKey, write.ttl_from_ms + write.ttl_ms);
-    return;
-  }
+  if (write.ttl_ms == 0 && write.kind != pb::Write::LOAD) return;
+  if (write.kind == pb::Write::CLAIM) return use(kAnyKey, write.ttl_from_ms + write.ttl_ms);
   if (const std::string_view packed = walk::steps_of(write.kind, write.value); !packed.empty()) {
     for (walk::StepReader steps(packed); const std::optional<walk::StepView> step = steps.next();) {
       if (step->ttl_ms != 0) use(group::hash_of(step->key), write.ttl_from_ms + step->ttl_ms);
@@ -33,8 +31,7 @@ void for_each_hold(const group::LoggedWrite& write, Use use) {
     return;
   }
   if (write.kind != pb::Write::LOAD) {
-    if (write.ttl_ms != 0) use(group::hash_of(write.key), write.ttl_from_ms + write.ttl_ms);
-    return;
+    return use(group::hash_of(write.key), write.ttl_from_ms + write.ttl_ms);
   }
   for (tree::RowReader reader(write.value); const auto row = reader.next();) {
     if (row->expiry != tree::kNoExpiry) use(group::hash_of(row->key), row->expiry);

@@ -42,6 +42,8 @@ class LoggedWrites {
     size_t bytes = 0;
     size_t holds = 0;
     bool is_congested = false;
+    // Its reply is to name its `contended_key`.
+    bool has_queued = false;
   };
 
   const std::deque<Entry>& all() const { return entries_; }

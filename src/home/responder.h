@@ -48,6 +48,7 @@ class Responder {
   }
 
   net::Tracer& tracer() { return transport_.tracer(); }
+  flow::Meter& meter() { return transport_.meter(); }
   Counters& counters() { return counters_; }
   uint64_t rejections() const { return counters_.rejected; }
 

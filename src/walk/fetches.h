@@ -7,6 +7,7 @@
 #include <absl/container/btree_map.h>
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -84,7 +85,8 @@ class Fetches {
   uint64_t next_call_;
   size_t waiting_ = 0;
   size_t waiting_bytes_ = 0;
-  absl::btree_map<uint64_t, Fetch> by_call_;
+  // A B-tree would move several of these large entries at each change.
+  std::map<uint64_t, Fetch> by_call_;
   absl::btree_map<std::pair<TreeLevel, std::string>, uint64_t> by_node_;
 };
 

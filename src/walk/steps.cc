@@ -1,6 +1,7 @@
 #include "walk/steps.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 #include <vector>
 
@@ -12,30 +13,6 @@ namespace {
 
 // All of a step but its key and value: its kind, three varints and the three numbers of an `add`.
 constexpr size_t kMaxFramingBytes = 1 + 3 * tree::kMaxVarintBytes + 3 * sizeof(int64_t);
-
-// A candidate ends with these flags, and the first of a series then with its `wanted`.
-constexpr uint8_t kBeginsSeries = 1;
-constexpr uint8_t kEndsSeries = 2;
-
-bool take_place_in_series(std::string_view& from, StepView& step) {
-  uint8_t flags = 0;
-  if (!tree::take_fixed(from, flags) || flags > (kBeginsSeries | kEndsSeries)) return false;
-  step.ends_series = (flags & kEndsSeries) != 0;
-  return (flags & kBeginsSeries) == 0 || tree::take_fixed(from, step.wanted.emplace());
-}
-
-bool take_step(std::string_view& from, StepView& step) {
-  if (!tree::take_fixed(from, step.kind) || step.kind > kLastStepKind) return false;
-  if (!tree::take_sized(from, kMaxKeyBytes, step.key) || step.key.empty()) return false;
-  if (step.has_value() && !tree::take_sized(from, kMaxValueBytes, step.value)) return false;
-  if (step.has_ttl() && !tree::take_varint(from, step.ttl_ms)) return false;
-  if (step.ttl_ms > static_cast<uint64_t>(kMaxTtl.count())) return false;
-  if (step.is_candidate()) return take_place_in_series(from, step);
-  if (step.kind == StepKind::kExpectExpiry) return tree::take_fixed(from, step.delta);
-  return step.kind != StepKind::kAdd ||
-         (tree::take_fixed(from, step.delta) && tree::take_fixed(from, step.bounds.min) &&
-          tree::take_fixed(from, step.bounds.max));
-}
 
 }  // namespace
 
@@ -70,13 +47,10 @@ void append_step(const StepView& step, std::string& packed) {
   packed.resize(to - packed.data());
 }
 
-std::optional<StepView> StepReader::next() {
-  std::optional<StepView> step;
-  if (malformed_ || rest_.empty()) return step;
-  malformed_ = !take_step(rest_, step.emplace());
-  if (malformed_) step.reset();
-  count_++;
-  return step;
+void append_key(std::string_view key, std::string& packed) {
+  std::array<char, 1 + tree::kMaxVarintBytes> framing{};
+  char* const end = tree::put_varint(tree::put_fixed(framing.data(), StepKind::kGet), key.size());
+  packed.append(framing.data(), end - framing.data()).append(key);
 }
 
 size_t most_step_bytes(FeatureLevel level) {

@@ -62,6 +62,11 @@ struct StepView {
   bool writes() const { return kind <= StepKind::kTouch || puts(); }
   // Whether it does and answers the same, whatever its key holds.
   bool is_blind() const { return kind == StepKind::kPut || kind == StepKind::kErase; }
+  // Whether it can end in a no, and not only in bad input.
+  bool has_condition() const {
+    if (kind == StepKind::kAdd) return bounds != Bounds{};
+    return !is_blind() && kind != StepKind::kGet && kind != StepKind::kPutKeepingTtl;
+  }
   bool has_value() const { return puts() || kind == StepKind::kExpect; }
   bool has_ttl() const {
     return writes() && kind != StepKind::kErase && kind != StepKind::kPutKeepingTtl;
@@ -69,7 +74,13 @@ struct StepView {
   bool operator==(const StepView&) const = default;
 };
 
+// A packed candidate ends with these flags, and the first of a series then with its `wanted`.
+inline constexpr uint8_t kBeginsSeries = 1;
+inline constexpr uint8_t kEndsSeries = 2;
+
 void append_step(const StepView& step, std::string& packed);
+// Appends a `get`, which is how a list of keys is packed.
+void append_key(std::string_view key, std::string& packed);
 
 // Safe on any bytes:
 //   for (StepReader steps(packed); auto step = steps.next();) use(*step);
@@ -77,14 +88,46 @@ class StepReader {
  public:
   explicit StepReader(std::string_view packed) : rest_(packed) {}
 
-  // Empty at the end, or at the first step that is malformed or beyond a limit.
-  std::optional<StepView> next();
+  // Empty at the end, or at the first step that is malformed or beyond a limit. A write's
+  // steps are read dozens of times, mostly for one field, so this is inline.
+  [[gnu::always_inline]] std::optional<StepView> next() {
+    std::optional<StepView> step;
+    if (malformed_ || rest_.empty()) return step;
+    latest_ = rest_.data();
+    malformed_ = !take(step.emplace());
+    if (malformed_) step.reset();
+    count_++;
+    return step;
+  }
+  // The latest step, packed.
+  std::string_view packed() const { return {latest_, rest_.data()}; }
   // The place of the latest step, counted from zero.
   uint32_t index() const { return count_ - 1; }
   bool malformed() const { return malformed_; }
 
  private:
+  [[gnu::always_inline]] bool take(StepView& step) {
+    if (!tree::take_fixed(rest_, step.kind) || step.kind > kLastStepKind) return false;
+    if (!tree::take_sized(rest_, kMaxKeyBytes, step.key) || step.key.empty()) return false;
+    if (step.has_value() && !tree::take_sized(rest_, kMaxValueBytes, step.value)) return false;
+    if (step.has_ttl() && !tree::take_varint(rest_, step.ttl_ms)) return false;
+    if (step.ttl_ms > static_cast<uint64_t>(kMaxTtl.count())) return false;
+    if (step.is_candidate()) return take_place_in_series(step);
+    if (step.kind == StepKind::kExpectExpiry) return tree::take_fixed(rest_, step.delta);
+    return step.kind != StepKind::kAdd ||
+           (tree::take_fixed(rest_, step.delta) && tree::take_fixed(rest_, step.bounds.min) &&
+            tree::take_fixed(rest_, step.bounds.max));
+  }
+
+  [[gnu::always_inline]] bool take_place_in_series(StepView& step) {
+    uint8_t flags = 0;
+    if (!tree::take_fixed(rest_, flags) || flags > (kBeginsSeries | kEndsSeries)) return false;
+    step.ends_series = (flags & kEndsSeries) != 0;
+    return (flags & kBeginsSeries) == 0 || tree::take_fixed(rest_, step.wanted.emplace());
+  }
+
   std::string_view rest_;
+  const char* latest_ = nullptr;
   uint32_t count_ = 0;
   bool malformed_ = false;
 };

@@ -55,6 +55,17 @@ class Contention : public AtomicStory {
             std::move(count)};
   }
 
+  // Makes 200 sales, whose fetches are slow.
+  void queue_for_the_counter() {
+    Trap& fetches = cluster.intercept(is_fetch);
+    const auto calls = begin_all(200, [](int number) { return sale(number); });
+    ASSERT_TRUE(cluster.wait_for(fetches));
+    cluster.wait(100ms);
+    fetches.release();
+    EXPECT_EQ(sums_of(calls).size(), 200);
+    ASSERT_TRUE(cluster.wait_until([&] { return is_all_resolved(); }));
+  }
+
   double total(const std::string& counter) {
     double sum = 0;
     for (SimulatedServer& server : cluster.servers()) {
@@ -70,6 +81,28 @@ TEST_F(Contention, SalesShareTurnsAtACounterThatComesLastAndNoneBeginsAgain) {
   EXPECT_EQ(get("m"), "600");
   EXPECT_EQ(total("attempts"), 600);
   EXPECT_LT(total("fetches_of_keys"), 60);
+}
+
+TEST_F(Contention, AClientThatHasQueuedForACounterHasItsHomeDecide) {
+  queue_for_the_counter();
+  const double fetches = total("fetches_of_keys");
+  const auto calls = begin_all(100, [](int number) {
+    return Steps{S::add(fmt::format("a/{}", number), -5), S::add("m", 1)};
+  });
+  EXPECT_EQ(sums_of(calls).count(300), 1);
+  EXPECT_EQ(end(*calls[0]).rows[0].value, "-5");
+  EXPECT_EQ(total("fetches_of_keys"), fetches);
+  EXPECT_EQ(run({S::put("a", ""), S::expect("t", ""), S::add("m", 1)}).failed_step, 2);
+}
+
+TEST_F(Contention, ARequestIdStaysWithTheFirstKeyThoughAnotherIsHot) {
+  const AtomicOptions options{.request_id = cluster.new_request_id()};
+  ASSERT_EQ(run(sale(999), options).rows[0].value, "1");
+  queue_for_the_counter();
+  const Result repeat = run(sale(999), options);
+  ASSERT_TRUE(repeat.ok());
+  EXPECT_EQ(repeat.rows[0].value, "1");
+  EXPECT_EQ(get("m"), "201");
 }
 
 TEST_F(Contention, MembersThatFailChangeNothingAndStopNoOthers) {
@@ -181,6 +214,7 @@ TEST_F(SharedPrepares, APartThatFailsStopsNoOther) {
   }
   EXPECT_EQ(get("a70"), std::nullopt);
   EXPECT_EQ(total("attempts"), 200);
+  EXPECT_LT(total("prepares"), 20);
 }
 
 TEST_F(SharedPrepares, ACutMayDivideThem) {

@@ -145,6 +145,8 @@ bool AtomicWrites::resolve(pb::Continuation& continuation, const group::OwnedBra
 }
 
 Instant AtomicWrites::turn(Instant now) {
+  std::optional<flow::FurtherWork> further_work;
+  if (coordinator_.has_attempts()) further_work.emplace(responder_.meter(), flow::Work::kWrite);
   Instant wake = coordinator_.turn(now);
   wake = std::min(wake, hold_ends_.end_turn(now));
   if (gate_.turn(now)) wake = now;

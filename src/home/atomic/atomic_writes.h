@@ -19,7 +19,7 @@ class AtomicWrites {
         hold_ends_(hold_ends),
         responder_(responder),
         random_(random),
-        requests_(walker, clock, random),
+        requests_(walker, responder.meter(), clock, random),
         gate_(leadership),
         resolver_(leadership, requests_),
         coordinator_({leadership, writer, gate_, hold_ends, mark_gate, resolver_, requests_,

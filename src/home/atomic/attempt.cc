@@ -4,10 +4,36 @@
 
 #include <algorithm>
 
+#include "base/serialize.h"
 #include "group/retry_records.h"
 #include "walk/steps.h"
 
 namespace roamtree::home {
+namespace {
+
+// Most parts are smaller, and so allocate once.
+constexpr size_t kUsualPartBytes = 256;
+
+}  // namespace
+
+void Part::add(uint32_t index, const walk::StepReader& reader) {
+  if (steps.empty()) steps.reserve(kUsualPartBytes);
+  indexes.push_back(index);
+  steps += reader.packed();
+}
+
+void Attempt::write_decision(pb::Decision& scratch, std::string& bytes) const {
+  scratch.Clear();
+  for (const Intent& intent : intents) {
+    if (!intent.behind_ms) continue;
+    pb::Decision::Part& listed = *scratch.add_parts();
+    listed.set_intent(intent.name);
+    listed.mutable_steps()->Add(intent.part.indexes.begin(), intent.part.indexes.end());
+    listed.set_behind_ms(*intent.behind_ms);
+  }
+  serialize(decision, bytes);
+  RT_CHECK(scratch.AppendToString(&bytes));
+}
 
 uint32_t Attempt::timeout_ms() const {
   return std::min(std::max(write.timeout_ms(), write.age_ms()), kLongestPartMs);
@@ -34,9 +60,11 @@ Part Attempt::steps_where(
         }
         continue;
       }
-      if (step->is_candidate() && (part.indexes.empty() || part.indexes.back() + 1 != index)) {
-        step->wanted = keys_left;
+      if (!step->is_candidate() || (!part.indexes.empty() && part.indexes.back() + 1 == index)) {
+        part.add(index, steps);
+        continue;
       }
+      step->wanted = keys_left;
       part.indexes.push_back(index);
       walk::append_step(*step, part.steps);
     }
@@ -64,6 +92,7 @@ void Attempt::take_results(const Part& part, pb::PartResult& result, FeatureLeve
     about_step.set_step(part.indexes[std::min<size_t>(about_step.step(), part.indexes.size() - 1)]);
   };
   decision.set_holds_from_ms(std::max(decision.holds_from_ms(), result.holds_from_ms()));
+  if (!result.has_results()) return;
   pb::StepResults& results = *result.mutable_results();
   for (pb::StepResults::Output& output : *results.mutable_outputs()) {
     output_bytes += output.value().size();

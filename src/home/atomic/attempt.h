@@ -1,6 +1,7 @@
 // What a home remembers of one attempt at a write that spans groups (coordinator.h).
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <optional>
@@ -17,7 +18,10 @@ namespace roamtree::home {
 
 // Some steps of a write: their places in it, which rise, and the steps themselves, packed.
 struct Part {
-  std::vector<uint32_t> indexes;
+  // Adds the step that the reader has just read.
+  void add(uint32_t index, const walk::StepReader& reader);
+
+  absl::InlinedVector<uint32_t, 6> indexes;
   std::string steps;
   // As in pb::Prepare.
   uint64_t replaced_intent = 0;
@@ -28,11 +32,12 @@ struct Part {
 
 struct Intent {
   uint64_t name = 0;
-  // Of its steps, only the keys are kept.
   Part part;
   PartTime time;
   Instant answered_at;
   pb::HoldsMet met;
+  // As in pb::Decision::Part. Empty unless the decision is to list it.
+  std::optional<int64_t> behind_ms;
 };
 
 // How an attempt gets its keys. From kTried on, each is slower than the last, and surer.
@@ -66,6 +71,8 @@ struct Attempt {
   Part unpinned_steps() const;
   // Adds a part's results to the decision, with the places that its steps have in the whole write.
   void take_results(const Part& part, pb::PartResult& result, FeatureLevel level);
+  // Serializes the decision with its parts. `scratch` only lends its memory.
+  void write_decision(pb::Decision& scratch, std::string& bytes) const;
   // How long a part is given, before any allowance for slow disks.
   uint32_t timeout_ms() const;
   // As in pb::Prepare.
@@ -97,8 +104,8 @@ struct Attempt {
   int setbacks = 0;
   // Its caller has been refused, so it must not be decided unless that caller comes again.
   bool is_parked = false;
+  // It lacks its parts, which are among the intents. The others are yet to be replaced.
   pb::Decision decision;
-  // Those of the decision's parts, and those that are yet to be replaced.
   std::vector<Intent> intents;
   size_t output_bytes = 0;
   // Until when it may wait at its home, once its parts have answered.

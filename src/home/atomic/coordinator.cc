@@ -43,7 +43,7 @@ Coordinator::Coordinator(const Collaborators& home)
 
 Attempt* Coordinator::find(uint64_t id) {
   const auto found = attempts_.find(id);
-  return found != attempts_.end() ? &found->second : nullptr;
+  return found != attempts_.end() ? found->second.get() : nullptr;
 }
 
 bool Coordinator::needs_attempt(const pb::Continuation& write) const {
@@ -58,7 +58,7 @@ bool Coordinator::would_run_steps(const pb::Continuation& write) const {
   const auto logged = group::LoggedWrite::of(write.key(), write.write());
   return !group.would_answer_unrun(logged) &&
          (logged.kind != pb::Write::CLAIM ||
-          !group.plan_visit(logged, home_.leadership.time_ms()).result.has_next());
+          group.seems_to_stop_here(logged, home_.leadership.time_ms()));
 }
 
 bool Coordinator::begin(pb::Continuation& write, const group::OwnedBranch& owned) {
@@ -107,7 +107,7 @@ void Coordinator::start(pb::Continuation& write, const group::OwnedBranch& owned
                         const Lessons& lessons) {
   home_.responder.counters().attempts++;
   const uint64_t id = home_.random.nonzero();
-  Attempt& attempt = attempts_[id];
+  Attempt& attempt = *(attempts_[id] = std::make_unique<Attempt>());
   attempt.lessons = lessons;
   attempt.request = request_of(write);
   requests_under_way_.insert(attempt.request);
@@ -246,7 +246,8 @@ bool Coordinator::run_again(Attempt& attempt, Instant now) {
   return true;
 }
 
-bool Coordinator::log_decision(Attempt& attempt, Instant now) {
+// The caller is told of the key `queued_for`, if its joint attempt has fetched that for it.
+bool Coordinator::log_decision(Attempt& attempt, Instant now, const std::string& queued_for) {
   Writer& writer = home_.writer;
   const size_t logged_before = writer.logged().all().size();
   const uint64_t end_ms = home_.hold_ends.first_end_under(attempt.write, writer.logged());
@@ -257,7 +258,8 @@ bool Coordinator::log_decision(Attempt& attempt, Instant now) {
   const group::OwnedBranch& owned =
       *home_.leadership.group().owned_branches().find_served(attempt.write.key());
   attempt.write.clear_contended_key();
-  if (!writer.write(attempt.write, owned, now, serialize(attempt.decision))) return false;
+  attempt.write_decision(listed_parts_, decision_bytes_);
+  if (!writer.write(attempt.write, owned, now, decision_bytes_)) return false;
   home_.gate.release(waiter);
   if (writer.logged().all().size() == logged_before) {
     // The writer has refused it.
@@ -270,6 +272,7 @@ bool Coordinator::log_decision(Attempt& attempt, Instant now) {
     home_.hold_ends.note_logged(writer.logged().all().back(), end_ms, attempt.holds_end_at);
   }
   if (attempt.met_congestion) writer.mark_latest_as_congested();
+  if (attempt.fetched_keys.contains(queued_for)) writer.mark_latest_as_queued_for(queued_for);
   logged_.emplace_back(writer.logged().all().back().index, attempt.name.id());
   return true;
 }
@@ -297,7 +300,7 @@ void Coordinator::decide_members(JointAttempt& joint, Instant now) {
     member->holds_end_at = std::min(own_end_at, joint.holds_end_at);
     member->decision.set_joint_attempt(joint.intents.empty() ? 0 : joint.name.id());
     member->decision.set_joint_key(joint.name.deciding_key());
-    if (!log_decision(*member, now)) member->holds_end_at = own_end_at;
+    if (!log_decision(*member, now, joint.crowded_key)) member->holds_end_at = own_end_at;
   }
   joints_.finish_logging(joint);
 }
@@ -408,9 +411,9 @@ void Coordinator::revoke(Attempt& attempt, std::string_view awaited_key) {
 // The attempt must not be one that may yet commit.
 void Coordinator::end(Attempt& attempt, const pb::CommitRecord* commit) {
   if (commit != nullptr) home_.resolver.commit(*commit);
-  for (Intent& intent : attempt.intents) {
+  for (const Intent& intent : attempt.intents) {
     if (find_listed(commit, intent.name) != nullptr) continue;
-    home_.resolver.abort(intent.name, std::move(intent.part.steps));
+    home_.resolver.abort(intent.name, intent.part.steps);
   }
   const uint64_t id = attempt.name.id();
   if (!attempt.is_logged) joints_.remove(id);
@@ -484,7 +487,7 @@ Instant Coordinator::turn(Instant now) {
 void Coordinator::step_down(std::vector<pb::Continuation>& waiting) {
   // In the order of their IDs, so that a simulation repeats.
   std::map<uint64_t, Attempt*> open;
-  for (auto& [id, attempt] : attempts_) open[id] = &attempt;
+  for (auto& [id, attempt] : attempts_) open[id] = attempt.get();
   for (const auto& [id, attempt] : open) {
     RT_REACHED("atomic: a home was deposed with an open attempt");
     if (!attempt->is_logged && !attempt->is_parked) waiting.push_back(std::move(attempt->write));

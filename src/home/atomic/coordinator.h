@@ -19,9 +19,9 @@
 //      it. That makes the intent's changes if it is in the commit record, and removes its pins.
 //   5. Forget. Once every intent in a commit record has been resolved, the record is dropped.
 //
-// So a write seldom pins a key in its deciding group, and a counter that comes first is as fast as
-// in one group. This follows Sinfonia's minitransactions, with the coordinator's log as in
-// two-phase commit with presumed abort.
+// So a write seldom pins a key in its deciding group, and a counter that comes first takes no
+// turns. The library puts one first if it may (client/hot_keys.h). This follows Sinfonia's
+// minitransactions, with the coordinator's log as in two-phase commit with presumed abort.
 //
 // A write whose steps would fail in its own group makes no attempt. It is logged at once, to fail.
 //
@@ -73,10 +73,10 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
-#include <absl/container/node_hash_map.h>
 
 #include <deque>
 #include <map>
+#include <memory>
 #include <queue>
 #include <utility>
 #include <vector>
@@ -102,6 +102,7 @@ class Coordinator {
   bool begin(pb::Continuation& write, const group::OwnedBranch& owned);
   // Answers an OutcomeQuery that has been confirmed.
   void tell_outcome(const pb::Continuation& query, const group::OwnedBranch& owned);
+  bool has_attempts() const { return !attempts_.empty(); }
   // Whether an attempt that is ready rests on a hold whose end is near.
   bool is_near_an_end() const { return is_near_an_end_; }
   Instant turn(Instant now);
@@ -122,7 +123,7 @@ class Coordinator {
   bool decide(Attempt& attempt, Instant now);
   bool pin_own_keys(Attempt& attempt);
   bool run_again(Attempt& attempt, Instant now);
-  bool log_decision(Attempt& attempt, Instant now);
+  bool log_decision(Attempt& attempt, Instant now, const std::string& queued_for = "");
   void decide_members(JointAttempt& joint, Instant now);
   bool sort_out_members(JointAttempt& joint, Instant now, std::vector<Attempt*>& ready);
   void revoke(Attempt& attempt, std::string_view awaited_key);
@@ -139,7 +140,7 @@ class Coordinator {
   Decider decider_{home_};
 
   // The open attempts, by ID. One stays open until its decision has been applied.
-  absl::node_hash_map<uint64_t, Attempt> attempts_;
+  absl::flat_hash_map<uint64_t, std::unique_ptr<Attempt>> attempts_;
   // Hashes of the request IDs of those that are not parked, and of the writes that have given way.
   absl::flat_hash_set<uint64_t> requests_under_way_;
   // The IDs of those that are, by the names of their writes (pin_gate.h).
@@ -154,6 +155,9 @@ class Coordinator {
   bool is_near_an_end_ = false;
   // Writes that have given way, by when they go on.
   std::multimap<Instant, pb::Continuation> paused_;
+  // Reused for each decision.
+  pb::Decision listed_parts_;
+  std::string decision_bytes_;
 };
 
 }  // namespace roamtree::home

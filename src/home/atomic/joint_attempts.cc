@@ -29,6 +29,9 @@ constexpr uint32_t kFetchTimeoutMs = 600;
 // After this long, the members that want a key are refused, so that it stops no others. Writes that
 // want further keys beside it are then kept out, for twice as long.
 constexpr Duration kLongestWaitForKey = 1s;
+// A fetch has waited for several others if it takes this much longer than the syncs of one turn,
+// which are a third of the allowance for disks.
+constexpr Duration kCrowdedWait = 15ms;
 
 Need need_of(const walk::StepView& step) {
   if (step.puts() || step.kind == walk::StepKind::kAdd) return Need::kStore;
@@ -358,21 +361,24 @@ void JointAttempts::take_answer(uint64_t id, const std::string& steps, Instant a
   for (walk::StepReader reader(steps); const auto step = reader.next();) {
     if (reader.index() == result.left_steps(0)) home_.refresh_route(step->key);
     if (std::ranges::binary_search(result.left_steps(), reader.index())) continue;
-    walk::append_step({.key = step->key}, taken);
+    walk::append_key(step->key, taken);
   }
-  if (!taken.empty()) home_.resolver.abort(result.intent(), std::move(taken));
+  if (!taken.empty()) home_.resolver.abort(result.intent(), taken);
   joint.asks_for_one_key = true;
 }
 
 void JointAttempts::take_rows(JointAttempt& joint, const std::string& steps, Instant asked_at,
                               const pb::Reply& reply, pb::PartResult& result) {
   const Instant now = home_.clock.now();
+  if (now - joint.waits_since >= kCrowdedWait + home_.allowance_for_disks() / 3) {
+    joint.crowded_key = joint.awaited_key;
+  }
   restate_times(reply, now - asked_at, home_.leadership, result);
   pb::CommitRecord::Intent& listed = *joint.decision.mutable_record()->add_intents();
   listed.set_name(result.intent());
   const auto& outputs = result.results().outputs();
   for (walk::StepReader reader(steps); const auto step = reader.next();) {
-    walk::append_step({.key = step->key}, *listed.mutable_keys());
+    walk::append_key(step->key, *listed.mutable_keys());
     pb::FetchedRow& row = *listed.add_rows();
     row.mutable_key()->assign(step->key);
     row.set_is_exclusive(step->writes());
@@ -435,12 +441,12 @@ void JointAttempts::end(JointAttempt& joint) {
   home_.gate.let_go(joint.name);
   const uint64_t id = joint.name.id();
   const group::Intents& intents = home_.leadership.group().intents();
-  if (const pb::CommitRecord* commit = intents.find_commit(joint.name.deciding_key(), id)) {
+  if (const pb::CommitRecord* commit = intents.find_joint_commit(joint.name.deciding_key(), id)) {
     home_.resolver.commit(*commit);
   } else {
     home_.resolver.forget(id);
     for (Intent& intent : joint.intents) {
-      home_.resolver.abort(intent.name, std::move(intent.part.steps));
+      home_.resolver.abort(intent.name, intent.part.steps);
     }
   }
   joints_.erase(id);

@@ -62,6 +62,8 @@ struct JointAttempt {
   // The key that it waits for, and since when.
   std::string awaited_key;
   Instant waits_since;
+  // A key for which it has waited through many other groups' turns, or "".
+  std::string crowded_key;
 
   // What it has fetched.
   pb::JointDecision decision;

@@ -136,11 +136,4 @@ int64_t restate_times(const pb::Reply& answer, Duration round_trip, const Leader
   return behind_ms;
 }
 
-void date_holds(const pb::CommitRecord& commit, const pb::CommitRecord::Intent& intent,
-                pb::Resolution& resolution) {
-  // Unsigned, since a peer may have given both. A start that is far off is ignored.
-  resolution.set_holds_from_ms(commit.holds_from_ms() - static_cast<uint64_t>(intent.behind_ms()));
-  resolution.set_behind_ms(intent.behind_ms());
-}
-
 }  // namespace roamtree::home

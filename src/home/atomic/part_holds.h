@@ -68,8 +68,4 @@ uint64_t common_time_ms(const PartTime& part, std::span<const PartTime> all, Ins
 int64_t restate_times(const pb::Reply& answer, Duration round_trip, const Leadership& deciding,
                       pb::PartResult& result);
 
-// Says when the new holds of a committed intent begin, in the time of its own group.
-void date_holds(const pb::CommitRecord& commit, const pb::CommitRecord::Intent& intent,
-                pb::Resolution& resolution);
-
 }  // namespace roamtree::home

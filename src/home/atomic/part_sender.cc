@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
-#include <map>
 
 #include "base/probes.h"
 #include "base/serialize.h"
@@ -11,6 +10,8 @@
 
 namespace roamtree::home {
 namespace {
+
+constexpr size_t kUsualParts = 4;
 
 // Whether the step that failed is not one of the write's own, but inserts a claim's run.
 bool has_lost_run(const Attempt& attempt) {
@@ -36,8 +37,8 @@ PartSender::PartSender(const Collaborators& home, JointAttempts& joints, Callbac
                            send(attempt, std::move(part), pb::Prepare::NEVER);
                          },
                      .take_answer =
-                         [this](uint64_t id, const Part& part, Instant asked_at,
-                                const pb::Reply& reply, pb::PartResult& result) {
+                         [this](uint64_t id, Part& part, Instant asked_at, const pb::Reply& reply,
+                                pb::PartResult& result) {
                            take_answer(id, part, pb::Prepare::NEVER, asked_at, reply, result);
                          }}) {}
 
@@ -74,12 +75,12 @@ void PartSender::ask_for_other_keys(Attempt& attempt) {
 }
 
 void PartSender::run_again(Attempt& attempt, Instant now, int64_t wait_ms) {
-  attempt.decision.clear_parts();
   attempt.decision.clear_results();
   attempt.output_bytes = 0;
   const std::vector<uint64_t> times_ms = times_of(attempt.intents, now);
   for (size_t place = 0; place < times_ms.size(); place++) {
-    const Intent& intent = attempt.intents[place];
+    Intent& intent = attempt.intents[place];
+    intent.behind_ms.reset();
     Part& again = attempt.unasked_runs.emplace_back(Part{intent.part.indexes});
     again.replaced_intent = intent.name;
     again.as_of_ms = times_ms[place] != 0 ? times_ms[place] + wait_ms : 0;
@@ -100,12 +101,17 @@ void PartSender::run_again(Attempt& attempt, Instant now, int64_t wait_ms) {
 // Divides the steps by this server's routes. Those are only hints, but each group that is reached
 // takes at least the first step of its part.
 void PartSender::ask_at_once(Attempt& attempt, const Part& part) {
-  std::map<GroupId, Part> by_group;
+  using Addressed = std::pair<GroupId, Part>;
+  absl::InlinedVector<Addressed, kUsualParts> by_group;
   for (walk::StepReader steps(part.steps); const auto step = steps.next();) {
-    Part& smaller = by_group[home_.requests.likely_group_of(step->key)];
-    smaller.indexes.push_back(part.indexes[steps.index()]);
-    walk::append_step(*step, smaller.steps);
+    const GroupId group = home_.requests.likely_group_of(step->key);
+    auto* place = std::ranges::lower_bound(by_group, group, {}, &Addressed::first);
+    if (place == by_group.end() || place->first != group) {
+      place = by_group.emplace(place, group, Part());
+    }
+    place->second.add(part.indexes[steps.index()], steps);
   }
+  attempt.intents.reserve(attempt.intents.size() + by_group.size());
   attempt.sent += static_cast<int>(by_group.size());
   for (auto& [group, smaller] : by_group) {
     if (attempt.lessons.way == Way::kWaitDie) {
@@ -169,26 +175,26 @@ void PartSender::send(Attempt& attempt, Part part, pb::Prepare::Waiting waiting)
   const uint64_t timeout_ms = attempt.timeout_ms() + 2 * part.ahead_ms;
   home_.requests.send(std::move(request), std::min<uint64_t>(timeout_ms, kLongestPartMs),
                       [this, id = attempt.name.id(), sent = std::move(part), waiting,
-                       at = home_.clock.now()](const pb::Reply& reply) {
+                       at = home_.clock.now()](const pb::Reply& reply) mutable {
                         pb::PartResult result = part_result_in(reply);
                         take_answer(id, sent, waiting, at, reply, result);
                       });
 }
 
-void PartSender::take_answer(uint64_t id, const Part& part, pb::Prepare::Waiting waiting,
+void PartSender::take_answer(uint64_t id, Part& part, pb::Prepare::Waiting waiting,
                              Instant asked_at, const pb::Reply& reply, pb::PartResult& result) {
-  // The steps that the group has run, of which only the keys are kept, and those that it has left.
-  Part taken;
+  // The steps that the group has run, and those that it has left.
+  Part some;
   Part left;
-  for (walk::StepReader steps(part.steps); const auto step = steps.next();) {
+  const bool is_whole = result.left_steps().empty();
+  for (walk::StepReader steps(is_whole ? std::string_view() : part.steps); steps.next();) {
     const bool is_left = std::ranges::binary_search(result.left_steps(), steps.index());
-    (is_left ? left : taken).indexes.push_back(part.indexes[steps.index()]);
-    walk::append_step(is_left ? *step : walk::StepView{.key = step->key},
-                      (is_left ? left : taken).steps);
+    (is_left ? left : some).add(part.indexes[steps.index()], steps);
   }
+  Part& taken = is_whole ? part : some;
   if (taken.steps.empty()) result.clear_intent();
   const auto undo = [&] {
-    if (result.intent() != 0) home_.resolver.abort(result.intent(), std::move(taken.steps));
+    if (result.intent() != 0) home_.resolver.abort(result.intent(), taken.steps);
   };
   Attempt* const attempt = callbacks_.find(id);
   if (attempt == nullptr || attempt->has_ended_stage()) return undo();
@@ -221,14 +227,14 @@ void PartSender::take_answer(uint64_t id, const Part& part, pb::Prepare::Waiting
       if (result.intent() != 0 &&
           stands_until(reply.expiry_ms(), reply.rows_time_ms(), asked_at) <= home_.clock.now()) {
         RT_REACHED("atomic: a part that had waited was asked for the time again");
-        attempt->intents.push_back({result.intent(), std::move(taken)});
+        attempt->intents.push_back({result.intent(), taken});
         attempt->sent++;
         return send(*attempt, {part.indexes, part.steps, result.intent()},
                     pb::Prepare::FOR_LATER_ATTEMPTS);
       }
     }
-    next = take_part(*attempt, part, std::move(taken), asked_at, reply, result);
-    if (next == Next::kWait) ask_at_once(*attempt, left);
+    next = take_part(*attempt, part, taken, asked_at, reply, result);
+    if (next == Next::kWait && !left.steps.empty()) ask_at_once(*attempt, left);
   }
   if (next == Next::kWait && attempt->awaited == 0) ask_for_next(*attempt);
   if (next == Next::kWait && attempt->awaited == 0) next = Next::kEndStage;
@@ -253,8 +259,7 @@ PartSender::Next PartSender::take_busy_keys(Attempt& attempt, const Part& part,
       !walk::has_candidates(part.steps) && joints_.add_fetched_keys(attempt, part);
   for (walk::StepReader steps(part.steps); const auto step = steps.next();) {
     if (attempt.fetched_keys.contains(step->key)) continue;
-    rest.indexes.push_back(part.indexes[steps.index()]);
-    walk::append_step(*step, rest.steps);
+    rest.add(part.indexes[steps.index()], steps);
   }
   if (!can_fetch || rest.indexes.size() == part.indexes.size()) {
     go_at_least(Way::kFarKeysInOrder, attempt);
@@ -264,7 +269,8 @@ PartSender::Next PartSender::take_busy_keys(Attempt& attempt, const Part& part,
   return Next::kWait;
 }
 
-PartSender::Next PartSender::take_part(Attempt& attempt, const Part& part, Part taken,
+// `taken` may be `part` itself, and is moved from.
+PartSender::Next PartSender::take_part(Attempt& attempt, const Part& part, Part& taken,
                                        Instant asked_at, const pb::Reply& reply,
                                        pb::PartResult& result) {
   if (reply.status() == pb::Reply::ID_TOO_OLD) {
@@ -282,22 +288,19 @@ PartSender::Next PartSender::take_part(Attempt& attempt, const Part& part, Part 
   }
   const Instant now = home_.clock.now();
   const int64_t behind_ms = restate_times(reply, now - asked_at, home_.leadership, result);
+  attempt.holds_end_at = std::min(attempt.holds_end_at,
+                                  stands_until(reply.expiry_ms(), reply.rows_time_ms(), asked_at));
+  attempt.take_results(part, result, home_.leadership.group().level());
   if (has_intent) {
-    pb::Decision::Part& listed = *attempt.decision.add_parts();
-    listed.set_intent(result.intent());
-    listed.mutable_steps()->Add(taken.indexes.begin(), taken.indexes.end());
-    listed.set_behind_ms(behind_ms);
     std::erase_if(attempt.intents,
                   [&](const Intent& old) { return old.name == part.replaced_intent; });
     attempt.intents.push_back({result.intent(),
                                std::move(taken),
                                {asked_at, reply.rows_time_ms(), reply.earlier_rows_time_ms()},
                                now,
-                               std::move(*result.mutable_holds())});
+                               result.holds(),
+                               behind_ms});
   }
-  attempt.holds_end_at = std::min(attempt.holds_end_at,
-                                  stands_until(reply.expiry_ms(), reply.rows_time_ms(), asked_at));
-  attempt.take_results(part, result, home_.leadership.group().level());
   if (!attempt.decision.results().has_failure()) return Next::kWait;
   return has_lost_run(attempt) ? Next::kGiveWay : Next::kEndStage;
 }

@@ -35,10 +35,11 @@ class PartSender {
   void ask_in_order(Attempt& attempt, const Part& part);
   void ask_for_next(Attempt& attempt);
   void send(Attempt& attempt, Part part, pb::Prepare::Waiting waiting);
-  void take_answer(uint64_t id, const Part& part, pb::Prepare::Waiting waiting, Instant asked_at,
+  // This may take the part's steps.
+  void take_answer(uint64_t id, Part& part, pb::Prepare::Waiting waiting, Instant asked_at,
                    const pb::Reply& reply, pb::PartResult& result);
   Next take_busy_keys(Attempt& attempt, const Part& part, const pb::PartResult& result);
-  Next take_part(Attempt& attempt, const Part& part, Part taken, Instant asked_at,
+  Next take_part(Attempt& attempt, const Part& part, Part& taken, Instant asked_at,
                  const pb::Reply& reply, pb::PartResult& result);
 
   const Collaborators& home_;

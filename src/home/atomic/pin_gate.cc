@@ -165,8 +165,7 @@ Reservations::Keys PinGate::keys_of(const pb::Continuation& write) const {
   std::string writing;
   for (walk::StepReader steps(value); const auto step = steps.next();) {
     if (leadership_.group().owned_branches().find_served(step->key) == nullptr) continue;
-    if (step->writes() || has_expired_row(step->key))
-      walk::append_step({.key = step->key}, writing);
+    if (step->writes() || has_expired_row(step->key)) walk::append_key(step->key, writing);
   }
   return {std::move(all), walk::keys_of_steps(writing)};
 }

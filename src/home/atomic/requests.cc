@@ -49,13 +49,15 @@ void Requests::send(pb::Continuation request, uint32_t timeout_ms, Handler handl
 }
 
 void Requests::flush() {
-  for (Unsent& unsent : std::exchange(unsent_, {})) {
+  sending_.swap(unsent_);
+  for (Unsent& unsent : sending_) {
     const GroupId group = likely_group_of(unsent.request.key());
     unsent.timeout_ms += allowance_for_disks(group) / 1ms;
     auto handler = [this, group, &walker = walker_, alive = std::weak_ptr(alive_),
                     key = unsent.request.key(),
                     senders_handler = std::move(unsent.handler)](const pb::Reply& reply) {
       if (!alive.expired()) {
+        const flow::FurtherWork further_work(meter_, flow::Work::kWrite);
         // A disk that was idle shows how slow it is only now.
         if (reply.status() == pb::Reply::UNAVAILABLE) allowance_for_disks(group);
         senders_handler(reply);
@@ -65,6 +67,7 @@ void Requests::flush() {
     };
     walker_.request(unsent.request, unsent.timeout_ms, std::move(handler));
   }
+  sending_.clear();
 }
 
 }  // namespace roamtree::home

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "flow/meter.h"
 #include "walk/walker.h"
 
 namespace roamtree::home {
@@ -20,8 +21,8 @@ class Requests {
   // no answer in time is given the status UNAVAILABLE, though it may yet take effect.
   using Handler = std::function<void(const pb::Reply&)>;
 
-  Requests(walk::Walker& walker, const Clock& clock, Random& random)
-      : walker_(walker), clock_(clock), random_(random) {}
+  Requests(walk::Walker& walker, flow::Meter& meter, const Clock& clock, Random& random)
+      : walker_(walker), meter_(meter), clock_(clock), random_(random) {}
 
   // A write that only servers send, to the key of the first of its packed steps.
   pb::Continuation make_write(pb::Write::Kind kind, std::string steps, std::string coordination);
@@ -53,12 +54,15 @@ class Requests {
   };
 
   walk::Walker& walker_;
+  flow::Meter& meter_;
   const Clock& clock_;
   Random& random_;
   // These writes leave no retry record. Their IDs only tell them apart at their homes.
   uint64_t session_ = 0;
   uint64_t sequence_ = 0;
   std::vector<Unsent> unsent_;
+  // Those that are being sent. The two swap, and so keep their memory.
+  std::vector<Unsent> sending_;
   absl::flat_hash_map<GroupId, SyncTime> sync_times_;
   // The walker outlives this, and its handlers watch this pointer.
   const std::shared_ptr<bool> alive_ = std::make_shared<bool>();

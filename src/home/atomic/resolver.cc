@@ -4,13 +4,11 @@
 
 #include <algorithm>
 #include <map>
-#include <span>
 #include <utility>
 
 #include "base/bound.h"
 #include "base/probes.h"
 #include "base/serialize.h"
-#include "home/atomic/part_holds.h"
 #include "walk/steps.h"
 
 namespace roamtree::home {
@@ -40,6 +38,14 @@ std::string steps_at(std::string_view packed, const google::protobuf::RepeatedFi
     ++next;
   }
   return chosen;
+}
+
+// Says when the new holds of a committed intent begin, in the time of its own group.
+void date_holds(const pb::CommitRecord& commit, const pb::CommitRecord::Intent& intent,
+                auto& resolution) {
+  // Unsigned, since a peer may have given both. A start that is far off is ignored.
+  resolution.set_holds_from_ms(commit.holds_from_ms() - static_cast<uint64_t>(intent.behind_ms()));
+  resolution.set_behind_ms(intent.behind_ms());
 }
 
 }  // namespace
@@ -78,7 +84,11 @@ void Resolver::resolve(const pb::Resolution& resolution, std::string keys, Done 
   requests_.send(std::move(request), kTimeoutMs, std::move(handler));
 }
 
-void Resolver::abort(uint64_t intent, std::string keys) {
+void Resolver::abort(uint64_t intent, std::string_view steps) {
+  std::string keys;
+  for (walk::StepReader reader(steps); const auto step = reader.next();) {
+    walk::append_key(step->key, keys);
+  }
   pb::Resolution resolution;
   resolution.set_intent(intent);
   resolve(resolution, std::move(keys), [](const std::string& /*left*/) {});
@@ -91,59 +101,80 @@ void Resolver::commit(const pb::CommitRecord& record) {
     return;
   }
   for (const pb::CommitRecord::Intent& intent : record.intents()) {
-    Remainder whole{attempt, resolution_of(record, intent), intent.keys()};
-    for (walk::StepReader steps(whole.keys); steps.next();) whole.steps++;
-    if (whole.steps > walk::kMostStepsOfASharer || !intent.rows().empty()) {
-      resolve_for_commit(std::move(whole));
+    uint32_t steps = 0;
+    for (walk::StepReader reader(intent.keys()); reader.next();) steps++;
+    if (steps > walk::kMostStepsOfASharer || !intent.rows().empty()) {
+      resolve_for_commit({attempt, resolution_of(record, intent), intent.keys()});
       continue;
     }
-    const GroupId group = requests_.likely_group_of(walk::first_key_of(whole.keys));
-    auto& sharers = unsent_[{group, record.label()}];
-    if (sharers.size() == walk::kMostSharers) resolve_together(std::exchange(sharers, {}));
-    sharers.push_back(std::move(whole));
+    const GroupId group = requests_.likely_group_of(walk::first_key_of(intent.keys()));
+    SharedWrite& write = unsent_[{group, record.label()}];
+    if (write.sharers.size() == walk::kMostSharers) {
+      resolve_together(write);
+      write = {};
+    }
+    write.add(record, intent, steps);
   }
+}
+
+void Resolver::SharedWrite::add(const pb::CommitRecord& commit,
+                                const pb::CommitRecord::Intent& intent, uint32_t steps) {
+  const uint32_t first_step = sharers.empty() ? 0 : sharers.back().steps;
+  if (sharers.empty()) {
+    resolution = resolution_of(commit, intent);
+  } else {
+    pb::Resolution::Further& further = *resolution.add_further();
+    further.set_first_step(first_step);
+    further.set_intent(intent.name());
+    date_holds(commit, intent, further);
+  }
+  keys += intent.keys();
+  sharers.push_back({commit.attempt(), static_cast<uint32_t>(keys.size()), first_step + steps});
+}
+
+Resolver::Remainder Resolver::SharedWrite::remainder_of(size_t place) const {
+  const size_t begin = place == 0 ? 0 : sharers[place - 1].bytes;
+  Remainder remainder{sharers[place].attempt, {}, keys.substr(begin, sharers[place].bytes - begin)};
+  remainder.resolution.set_commits(true);
+  remainder.resolution.set_label(resolution.label());
+  const auto take = [&](const auto& own) {
+    remainder.resolution.set_intent(own.intent());
+    remainder.resolution.set_holds_from_ms(own.holds_from_ms());
+    remainder.resolution.set_behind_ms(own.behind_ms());
+  };
+  place == 0 ? take(resolution) : take(resolution.further(static_cast<int>(place) - 1));
+  return remainder;
 }
 
 void Resolver::flush() {
-  for (auto& [group, sharers] : unsent_) resolve_together(std::move(sharers));
+  for (auto& [group, write] : unsent_) resolve_together(write);
   unsent_.clear();
 }
 
-void Resolver::resolve_together(std::vector<Remainder> intents) {
-  if (intents.size() == 1) return resolve_for_commit(std::move(intents.front()));
-  RT_REACHED("atomic: intents shared a resolution");
-  pb::Resolution resolution = intents.front().resolution;
-  std::string keys = intents.front().keys;
-  uint32_t steps = intents.front().steps;
-  for (const Remainder& intent : std::span(intents).subspan(1)) {
-    pb::Resolution::Further& further = *resolution.add_further();
-    further.set_first_step(steps);
-    further.set_intent(intent.resolution.intent());
-    further.set_holds_from_ms(intent.resolution.holds_from_ms());
-    further.set_behind_ms(intent.resolution.behind_ms());
-    keys += intent.keys;
-    steps += intent.steps;
-  }
-  requests_.send(requests_.make_write(pb::Write::RESOLVE, std::move(keys), serialize(resolution)),
-                 kTimeoutMs, [this, intents = std::move(intents)](const pb::Reply& reply) mutable {
-                   take_shared_answer(intents, reply);
+// This takes what the write holds.
+void Resolver::resolve_together(SharedWrite& write) {
+  if (write.sharers.size() > 1) RT_REACHED("atomic: intents shared a resolution");
+  pb::Continuation request =
+      requests_.make_write(pb::Write::RESOLVE, write.keys, serialize(write.resolution));
+  requests_.send(std::move(request), kTimeoutMs,
+                 [this, write = std::move(write)](const pb::Reply& reply) {
+                   take_shared_answer(write, reply);
                  });
 }
 
-void Resolver::take_shared_answer(std::vector<Remainder>& intents, const pb::Reply& reply) {
+void Resolver::take_shared_answer(const SharedWrite& write, const pb::Reply& reply) {
   pb::PartResult result;
-  if (reply.status() != pb::Reply::DONE || !result.ParseFromString(reply.value())) {
-    std::ranges::move(intents, std::back_inserter(failed_));
-    return;
-  }
+  const bool is_done = reply.status() == pb::Reply::DONE && result.ParseFromString(reply.value());
   uint32_t end = 0;
-  for (Remainder& intent : intents) {
+  for (size_t place = 0; place < write.sharers.size(); place++) {
     const auto left = std::ranges::lower_bound(result.left_steps(), end);
-    end += intent.steps;
-    if (left != result.left_steps().end() && *left < end) {
-      resolve_for_commit(std::move(intent));
+    end = write.sharers[place].steps;
+    if (!is_done) {
+      failed_.push_back(write.remainder_of(place));
+    } else if (left != result.left_steps().end() && *left < end) {
+      resolve_for_commit(write.remainder_of(place));
     } else {
-      note_resolved(intent.attempt);
+      note_resolved(write.sharers[place].attempt);
     }
   }
 }
@@ -200,16 +231,16 @@ void Resolver::resume_commits() {
     RT_REACHED("atomic: a resolution was sent again");
     resolve_for_commit(std::move(failed_.front()));
   }
-  size_t count = 0;
-  group.intents().visit_commits([&](const pb::CommitRecord& record) {
-    if (commits_.contains(record.attempt()) || incomplete_.contains(record.attempt()) ||
-        group.owned_branches().find_served(record.deciding_key()) == nullptr ||
-        kMostPerSweep.is_exceeded_by(++count)) {
-      return;
-    }
-    RT_REACHED("atomic: a sweep took up a commit");
-    commit(record);
+  const auto left_over = group.intents().commits_where([&](const group::Intents::Name& name) {
+    return !commits_.contains(name.second) && !incomplete_.contains(name.second) &&
+           group.owned_branches().find_served(name.first) != nullptr;
   });
+  size_t count = 0;
+  for (const auto& [key, attempt] : left_over) {
+    if (kMostPerSweep.is_exceeded_by(++count)) return;
+    RT_REACHED("atomic: a sweep took up a commit");
+    commit(*group.intents().find_commit(key, attempt));
+  }
 }
 
 void Resolver::ask_about_old_intents(Instant now) {
@@ -229,7 +260,7 @@ void Resolver::ask_about_old_intents(Instant now) {
         }
         auto& [any_pin, keys] = old[pin.intent()];
         any_pin = &pin;
-        walk::append_step({.key = pin.key()}, keys);
+        walk::append_key(pin.key(), keys);
       });
   std::shift_right(sweeps_.begin(), sweeps_.end(), 1);
   sweeps_.front() = group.intents().arrivals();
@@ -239,7 +270,7 @@ void Resolver::ask_about_old_intents(Instant now) {
 void Resolver::ask_to_give_up(const pb::Pin& pin) {
   if (asked_.contains(pin.intent())) return;
   std::string key;
-  walk::append_step({.key = pin.key()}, key);
+  walk::append_key(pin.key(), key);
   ask_about(pin, std::move(key), /*is_awaited=*/true);
 }
 

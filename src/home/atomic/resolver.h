@@ -11,6 +11,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
 
 #include <array>
 #include <deque>
@@ -36,8 +37,8 @@ class Resolver {
   void forget(uint64_t attempt) { incomplete_.erase(attempt); }
   // Asks the pin's attempt to give it up, and ends the pin if that has.
   void ask_to_give_up(const pb::Pin& pin);
-  // Tries once to end an intent that will never commit. `keys` are packed steps.
-  void abort(uint64_t intent, std::string keys);
+  // Tries once to end an intent that will never commit, on the keys of these packed steps.
+  void abort(uint64_t intent, std::string_view steps);
   Instant turn(Instant now);
   // Call this at the end of each turn.
   void flush();
@@ -55,14 +56,29 @@ class Resolver {
     uint64_t attempt = 0;
     pb::Resolution resolution;
     std::string keys;
-    // How many those are, while they share a write.
-    uint32_t steps = 0;
+  };
+  // A RESOLVE write that some commits' intents share.
+  struct SharedWrite {
+    struct Sharer {
+      uint64_t attempt = 0;
+      // Where its keys end, in bytes and in steps.
+      uint32_t bytes = 0;
+      uint32_t steps = 0;
+    };
+
+    void add(const pb::CommitRecord& commit, const pb::CommitRecord::Intent& intent,
+             uint32_t steps);
+    Remainder remainder_of(size_t place) const;
+
+    pb::Resolution resolution;
+    std::string keys;
+    absl::InlinedVector<Sharer, 4> sharers;
   };
 
   void resolve(const pb::Resolution& resolution, std::string keys, Done done);
   void resolve_for_commit(Remainder remainder);
-  void resolve_together(std::vector<Remainder> intents);
-  void take_shared_answer(std::vector<Remainder>& intents, const pb::Reply& reply);
+  void resolve_together(SharedWrite& write);
+  void take_shared_answer(const SharedWrite& write, const pb::Reply& reply);
   void note_resolved(uint64_t attempt);
   void forget_resolved_commits();
   void resume_commits();
@@ -77,7 +93,7 @@ class Resolver {
   absl::flat_hash_set<uint64_t> incomplete_;
   std::vector<uint64_t> resolved_;
   // The intents of this turn's commits, by the group that they are thought to be in and by label.
-  std::map<std::pair<GroupId, uint64_t>, std::vector<Remainder>> unsent_;
+  std::map<std::pair<GroupId, uint64_t>, SharedWrite> unsent_;
   // Only what has failed is sent again, oldest first. The rest would compete with it for admission.
   std::deque<Remainder> failed_;
   // Those that the latest command to forget commits lists, and its index.

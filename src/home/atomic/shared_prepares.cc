@@ -1,9 +1,8 @@
 #include "home/atomic/shared_prepares.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
 #include "base/probes.h"
 #include "base/serialize.h"
@@ -17,11 +16,11 @@ constexpr size_t kMostBytesOfASharer = 4 << 10;
 
 // Adds the hashes of the part's keys, unless one of them is there already.
 bool add_new_keys(const Part& part, absl::flat_hash_set<uint64_t>& keys) {
-  const auto is_known = [&](std::string_view key) { return keys.contains(group::hash_of(key)); };
-  if (walk::any_key_of(walk::first_key_of(part.steps), part.steps, is_known)) return false;
+  absl::InlinedVector<uint64_t, walk::kMostStepsOfASharer> hashes;
   for (walk::StepReader steps(part.steps); const auto step = steps.next();) {
-    keys.insert(group::hash_of(step->key));
+    if (keys.contains(hashes.emplace_back(group::hash_of(step->key)))) return false;
   }
+  keys.insert(hashes.begin(), hashes.end());
   return true;
 }
 
@@ -75,15 +74,17 @@ void SharedPrepares::flush() {
 void SharedPrepares::send_together(std::span<Sharer> candidates) {
   std::vector<Sharer> sharers;
   sharers.reserve(candidates.size());
-  absl::flat_hash_set<uint64_t> keys;
+  keys_.clear();
   std::string steps;
+  steps.reserve(std::transform_reduce(candidates.begin(), candidates.end(), size_t{0}, std::plus(),
+                                      [](const Sharer& one) { return one.part.steps.size(); }));
   uint32_t step_count = 0;
   uint32_t timeout_ms = kLongestPartMs;
   uint32_t owner = 0;
   coordination_.Clear();
   for (Sharer& sharer : candidates) {
     const Attempt* attempt = find_waiting(sharer.attempt);
-    if (attempt == nullptr || !add_new_keys(sharer.part, keys)) {
+    if (attempt == nullptr || !add_new_keys(sharer.part, keys_)) {
       send_alone(sharer);
       continue;
     }
@@ -121,14 +122,31 @@ void SharedPrepares::send_together(std::span<Sharer> candidates) {
                           const pb::Reply& reply) mutable { take_answer(sharers, at, reply); });
 }
 
+// The answer names the first step that failed, or all that were busy. If many fail, sharing again
+// would only cost rounds.
+void SharedPrepares::send_again(std::vector<Sharer>& sharers, const pb::PartResult& whole) {
+  RT_REACHED("atomic: parts that had shared a prepare were sent alone");
+  std::vector<uint32_t> blamed(whole.busy_steps().begin(), whole.busy_steps().end());
+  if (whole.results().has_failure()) blamed.push_back(whole.results().failure().step());
+  uint32_t end = 0;
+  for (Sharer& sharer : sharers) {
+    const uint32_t first = std::exchange(end, end + sharer.part.indexes.size());
+    const auto is_its_own = [&](uint32_t step) { return step >= first && step < end; };
+    if (sharer.is_repeat || blamed.empty() || std::ranges::any_of(blamed, is_its_own)) {
+      send_alone(sharer);
+    } else {
+      sharer.is_repeat = true;
+      unsent_.push_back(std::move(sharer));
+    }
+  }
+}
+
 void SharedPrepares::take_answer(std::vector<Sharer>& sharers, Instant asked_at,
-                                 const pb::Reply& reply) const {
+                                 const pb::Reply& reply) {
   pb::PartResult whole = part_result_in(reply);
   // If the group has not answered in time, there is none left for another round.
   if (whole.intent() == 0 && reply.status() != pb::Reply::UNAVAILABLE) {
-    RT_REACHED("atomic: parts that had shared a prepare were sent alone");
-    for (Sharer& sharer : sharers) send_alone(sharer);
-    return;
+    return send_again(sharers, whole);
   }
   auto& outputs = *whole.mutable_results()->mutable_outputs();
   auto output = outputs.begin();
@@ -136,11 +154,12 @@ void SharedPrepares::take_answer(std::vector<Sharer>& sharers, Instant asked_at,
   uint64_t intent = whole.intent();
   uint32_t end = 0;
   pb::PartResult result;
+  result.mutable_holds()->Swap(whole.mutable_holds());
   for (Sharer& sharer : sharers) {
     const uint32_t first = std::exchange(end, end + sharer.part.indexes.size());
-    result.Clear();
-    if (whole.intent() != 0) result.set_intent(intent++);
-    *result.mutable_holds() = whole.holds();
+    result.set_intent(whole.intent() != 0 ? intent++ : 0);
+    result.clear_left_steps();
+    if (result.has_results()) result.mutable_results()->Clear();
     for (; output != outputs.end() && output->step() < end; ++output) {
       output->set_step(output->step() - first);
       result.mutable_results()->add_outputs()->Swap(&*output);
