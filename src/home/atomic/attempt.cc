@@ -22,7 +22,7 @@ void Part::add(uint32_t index, const walk::StepReader& reader) {
   steps += reader.packed();
 }
 
-void Attempt::write_decision(pb::Decision& scratch, std::string& bytes) const {
+void Attempt::write_decision(pb::Decision& scratch, std::string& written) const {
   scratch.Clear();
   for (const Intent& intent : intents) {
     if (!intent.behind_ms) continue;
@@ -31,8 +31,8 @@ void Attempt::write_decision(pb::Decision& scratch, std::string& bytes) const {
     listed.mutable_steps()->Add(intent.part.indexes.begin(), intent.part.indexes.end());
     listed.set_behind_ms(*intent.behind_ms);
   }
-  serialize(decision, bytes);
-  RT_CHECK(scratch.AppendToString(&bytes));
+  serialize(decision, written);
+  RT_CHECK(scratch.AppendToString(&written));
 }
 
 uint32_t Attempt::timeout_ms() const {

@@ -72,7 +72,7 @@ struct Attempt {
   // Adds a part's results to the decision, with the places that its steps have in the whole write.
   void take_results(const Part& part, pb::PartResult& result, FeatureLevel level);
   // Serializes the decision with its parts. `scratch` only lends its memory.
-  void write_decision(pb::Decision& scratch, std::string& bytes) const;
+  void write_decision(pb::Decision& scratch, std::string& written) const;
   // How long a part is given, before any allowance for slow disks.
   uint32_t timeout_ms() const;
   // As in pb::Prepare.
