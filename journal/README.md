@@ -49,6 +49,7 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [copied-clients](copied-clients.md) | Clients that are forked, or cloned with their machine |
 | [travelling-operations](travelling-operations.md) | `claim`, `take` and `delete-range` as chains of ordinary writes |
 | [contended-purchases](contended-purchases.md) | Writes across groups wait in the order of their keys, and share their turns at a hot one |
+| [hot-key-first](hot-key-first.md) | A client has a contended key's home decide its writes, and the plan leaves that key where it is |
 | [shared-prepares](shared-prepares.md) | The parts of many writes go as one, and a claim passes full leaves at once |
 | [absent-keys](absent-keys.md) | `insert-any`, claims apart, and preparing keys that do not exist |
 | [several-keys-interfaces](several-keys-interfaces.md) | The new operations in the command, C and Python, and what each costs there |

@@ -4,7 +4,7 @@
 That waits for it in the order of the keys, fetches it once for all the home's writes that want it, and decides them in one turn.
 Tried pins are out of that order, so a rival that waits for one can have it given up. Nobody times out to begin again.
 Two hot accounts went from 75 transfers a second to 55,000, and sales whose counter comes last from 500 to 18,000.
-**The aims of 50,000 with one counter, and of 100,000 plain payments borne and twice 0.8.0's, are not met.** [What stands in the way](#what-stands-in-the-way) is below.
+**The aims of 50,000 with one counter, and of 100,000 plain payments borne and twice 0.8.0's, are not met.** [What stood in the way](#what-stands-in-the-way) is below, and [later work](hot-key-first.md) has profiled it.
 
 ## The problem
 

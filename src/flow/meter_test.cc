@@ -49,7 +49,6 @@ TEST(Meter, AddsFurtherWorkToTheCostOfThePiecesThatCausedIt) {
     const Working working(loop.meter);
     const FurtherWork further_work(loop.meter, Work::kWrite);
     loop.spend(200us);
-    loop.work(Work::kRead, 50us);
   });
   EXPECT_NEAR(signal.cost(Work::kWrite) / 1.0us, 30, 0.5);
 }

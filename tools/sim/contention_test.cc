@@ -86,12 +86,15 @@ TEST_F(Contention, SalesShareTurnsAtACounterThatComesLastAndNoneBeginsAgain) {
 TEST_F(Contention, AClientThatHasQueuedForACounterHasItsHomeDecide) {
   queue_for_the_counter();
   const double fetches = total("fetches_of_keys");
+  const auto reorders = [] { return Probe::counts().at("client: a hot key was put first"); };
+  const uint64_t earlier_reorders = reorders();
   const auto calls = begin_all(100, [](int number) {
     return Steps{S::add(fmt::format("a/{}", number), -5), S::add("m", 1)};
   });
   EXPECT_EQ(sums_of(calls).count(300), 1);
   EXPECT_EQ(end(*calls[0]).rows[0].value, "-5");
   EXPECT_EQ(total("fetches_of_keys"), fetches);
+  EXPECT_EQ(reorders() - earlier_reorders, 100);
   EXPECT_EQ(run({S::put("a", ""), S::expect("t", ""), S::add("m", 1)}).failed_step, 2);
 }
 

@@ -22,6 +22,7 @@ constexpr int kExitBadInput = 2;
 const std::set<std::string_view> kProbesOfDirectedTests = {
     "atomic: a joint attempt gave up on a key",
     "bound: a slice's growth before its seal",
+    "client: a hot key was put first",
     "retirement: a retired target had adopted a slice",
     "retirement: a retired target had not adopted a slice",
     "retirement: a replica that had missed it was set aside",
