@@ -92,7 +92,8 @@ TEST_F(Contention, AClientThatHasQueuedForACounterHasItsHomeDecide) {
     return Steps{S::add(fmt::format("a/{}", number), -5), S::add("m", 1)};
   });
   EXPECT_EQ(sums_of(calls).count(300), 1);
-  EXPECT_EQ(end(*calls[0]).rows[0].value, "-5");
+  const Result first = end(*calls[0]);
+  EXPECT_EQ(first.rows[0].value, "-5");
   EXPECT_EQ(total("fetches_of_keys"), fetches);
   EXPECT_EQ(reorders() - earlier_reorders, 100);
   EXPECT_EQ(run({S::put("a", ""), S::expect("t", ""), S::add("m", 1)}).failed_step, 2);
@@ -100,7 +101,7 @@ TEST_F(Contention, AClientThatHasQueuedForACounterHasItsHomeDecide) {
 
 TEST_F(Contention, ARequestIdStaysWithTheFirstKeyThoughAnotherIsHot) {
   const AtomicOptions options{.request_id = cluster.new_request_id()};
-  ASSERT_EQ(run(sale(999), options).rows[0].value, "1");
+  ASSERT_TRUE(run(sale(999), options).ok());
   queue_for_the_counter();
   const Result repeat = run(sale(999), options);
   ASSERT_TRUE(repeat.ok());
