@@ -3,7 +3,7 @@
 **Decision.** A client whose write has queued for a key behind other groups sends the steps on that key first from then on, so that the key's home decides and nobody takes turns.
 The time that a home spends on other groups' parts counts as its writes' cost, so the plan no longer hands the key from server to server. Pins, commit records and steps are cheaper to keep and to read.
 No message, log entry or step of the protocol is new, so [the model](../tools/model/contention.h) stands as it was: it already lets any key decide.
-A counter now serves about the same wherever it stands, unless the write has a request ID. **It still bears half of the 50,000 a second that is wanted,** and plain payments gain less than a tenth.
+A counter now serves about the same wherever it stands, unless the write has a request ID. **It still bears half of the 50,000 a second that is wanted,** and plain payments gain about a tenth.
 
 ## What limited each
 
@@ -32,7 +32,26 @@ So every other server seemed to have room for the key. The others then spread an
 
 ## Measurements
 
-MEASUREMENTS
+Eight servers on a core each, the clients on two more, real disks and 4 million keys. Each figure is what 3 s served, with a timeout of 1 s, on one cluster and in this order. The machine's other cores were full, and runs differ by a quarter.
+The builds before and after took turns, but the third run after, and the only one of 0.8.0, came later and at a lower load. No answer was wrong. **Twelve servers were not measured.**
+
+| A second | 0.8.0 | Before | After |
+|---|---|---|---|
+| `payments --counter`, 25,000 offered | 26,000; none failed | 20,300, 18,800, 15,800; calls failed in all | 25,400, 22,600, 25,100; 7,541 failed in the second, and none in the others |
+| The same with `--counter-last` | 800 | 8,400, 11,500, 15,200; calls failed in all | 25,600, 19,700, 25,800; 17,632 failed in the second; p50 207 to 291 ms |
+| `payments --counter`, 35,000 offered | 29,700 | 17,800, 19,900, 18,300 | 22,100, 21,800, 28,800 |
+| `payments`, 100,000 offered | 77,000 | 70,000, 58,000, 69,000 | 71,000, 65,000, 89,000 |
+| `buy --counter`, 1,000 buyers | 13,800 | 26,700, 20,800, 18,100 | 28,200, 18,000, 31,100 |
+| `checkout`, 600,000 offered, on a new cluster for the first figure | | 135,000, 103,000 | 100,000, 57,000 |
+
+**`checkout` was worse in both runs, and that is not explained.** No server was over 80% busy, so the clients' two cores were probably the limit. With 150,000 offered both builds served all, at 40 and 43 µs each, and medians of 11 and 24 ms.
+
+| Change | Its own gain |
+|---|---|
+| The client puts the hot key first | With new servers and a counter last at 20,000, the old client had a median of 230 ms and 123 failures, and the new one 6 ms and none, in one run each. At 25,000 the old client also served all, at 159 ms. So it is shown to gain time, but not rate |
+| Coordination counts as a write's cost | It was not built alone. One server now stays full in nearly every run, where none was before, and that accounts for the gain of a counter that comes first |
+| Reused pins, serialized commit records, inline steps, guessed places in a leaf, sharing once more | Not timed apart. Together, a plain payment in overload took 99, 110 and 88 µs against 102, 120 and 113 |
+| A claim guesses that it will find a run, and goes to the next leaf by its link | The search fell from 22% of its server to 11%, in one profile each. No gain in rate is shown |
 
 ## What stands in the way
 
