@@ -4,6 +4,8 @@
 #include <ranges>
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace roamtree::gateway {
 namespace {
 
@@ -26,7 +28,7 @@ void KeyUses::Use::note(Instant now, Instant came_at, uint64_t user) {
 void KeyUses::note(Instant now, Instant came_at, uint64_t connection, const Call& call) {
   for (const auto keys : {call.written_keys(), call.read_keys()}) {
     // The table is far larger than the caches, and a batch has many keys.
-    for (const std::string& key : keys) newer_.keys.prefetch(absl::HashOf(key));
+    for (const std::string& key : keys) prefetch_key(newer_.keys, absl::HashOf(key));
     for (const std::string& key : keys) note_key(now, came_at, connection, key);
   }
   if (auto range = call.range()) {

@@ -1,9 +1,10 @@
 #include "group/lookahead.h"
 
+#include "base/prefetch.h"
+
 namespace roamtree::group {
 namespace {
 
-constexpr size_t kCacheLineBytes = 64;
 // The lower caches are enough for bytes that are only to be moved.
 constexpr int kSecondLevel = 2;
 

@@ -16,6 +16,7 @@
 #include <utility>
 
 #include "base/keys.h"
+#include "base/prefetch.h"
 #include "group/logged_write.h"
 #include "group/queue_map.h"
 #include "proto/move.pb.h"
@@ -31,7 +32,7 @@ class Sessions {
   static constexpr uint64_t kAnyRequest = 0;
 
   // These have the processor fetch what a write with this ID will touch, in two steps.
-  void expect(const SessionId& id) const { sessions_.prefetch(id.session); }
+  void expect(const SessionId& id) const { prefetch_key(sessions_, id.session); }
   void prefetch(const SessionId& id) const;
   // Whether the write has a record. If so, this sets `result`.
   bool find(const LoggedWrite& write, pb::WriteResult& result) const;

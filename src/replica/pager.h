@@ -22,6 +22,7 @@
 #include <map>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "replica/error_handler.h"
 #include "replica/node_cache.h"
 #include "store/lifetime.h"
@@ -59,7 +60,7 @@ class Pager final : public tree::NodeSource {
     const auto found = slots_.find(id);
     return found == slots_.end() ? nullptr : use(found->second);
   }
-  void expect(NodeId id) override { slots_.prefetch(id); }
+  void expect(NodeId id) override { prefetch_key(slots_, id); }
   // Notes that an operation gave up waiting. If a load is running, the cache grows for a while to
   // keep the nodes that the operation has gathered.
   void note_abandoned_wait();
@@ -152,7 +153,6 @@ class Pager final : public tree::NodeSource {
   void add_dirty_bytes(size_t bytes);
   void remove_dirty_bytes(size_t bytes);
   void clear();
-  void prefetch(NodeId id) const { slots_.prefetch(id); }
   // For a node in one of the cache's queues. Returns null if it is not clean, and so must leave.
   Slot* queued_slot(NodeId id);
   // For a node that has just been taken from its queue. If it is spared, it is queued again.
