@@ -12,7 +12,9 @@
 // The digest adds up the checksums of the nodes that were written. A leaf that is changed in place
 // has no checksum until somebody needs one, so it is taken *out of the digest*: its old checksum is
 // subtracted, and its latest is added at some later time. The sum is the same whenever and however
-// often that happens, so replicas agree although their checkpoints differ.
+// often that happens, so replicas agree although their checkpoints differ. A leaf that is changed
+// for the first time since a checkpoint returns soon, while it is in the processor's cache. One
+// that is changed again is probably hot, and stays out until the next checkpoint.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -146,7 +148,8 @@ class Pager final : public tree::NodeSource {
   void loaded(uint64_t number, store::Result<std::vector<tree::NodeRef>> result);
   void change_in_place(const tree::LeafChange& change);
   void return_to_digest(Slot& slot);
-  void return_oldest_to_digest();
+  void return_oldest_to_digest(std::deque<NodeId>& leaves);
+  void return_all_to_digest();
   void take_in(NodeId id, Slot& slot, tree::NodeRef node);
   void make_clean(NodeId id, Slot& slot);
   void retire_image(const Slot& slot);
@@ -170,7 +173,8 @@ class Pager final : public tree::NodeSource {
   std::vector<NodeId> freed_;
   std::vector<NodeId> frozen_freed_;
   // The leaves that were taken out of the digest, oldest first. Some may be back, or freed.
-  std::deque<NodeId> out_of_digest_;
+  std::deque<NodeId> changed_once_;
+  std::deque<NodeId> changed_again_;
   size_t dirty_bytes_ = 0;
   // The part of `dirty_bytes_` that the running checkpoint holds, including nodes changed again
   // since.

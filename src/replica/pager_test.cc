@@ -180,6 +180,29 @@ TEST_F(PagerTest, TheDigestCoversChangesInPlaceWheneverItsChecksumsAreTaken) {
   EXPECT_NE(digest_after("two", false), digest_after("too", false));
 }
 
+TEST_F(PagerTest, TheDigestIsTheSameWhetherLeavesWereCleanOrDirtyWhenTheyChanged) {
+  // More than may wait for their checksums.
+  constexpr uint64_t kLeaves = 5000;
+  const auto digest_after_rounds = [&](bool has_checkpoints) {
+    Pager other{cache, store, {}, nullptr};
+    for (uint64_t id = 1; id <= kLeaves; id++) {
+      other.commit({.written = {node_holding(NodeId{id}, "old")}});
+    }
+    for (const std::string_view value : {"one", "two", "three"}) {
+      if (has_checkpoints) {
+        other.freeze();
+        other.checkpointed();
+      }
+      for (uint64_t id = 1; id <= kLeaves; id++) change_in_place(other, NodeId{id}, value);
+    }
+    uint64_t sum = 0;
+    for (const auto& [id, leaf] : other.freeze().written) sum += leaf->checksum();
+    EXPECT_EQ(other.digest(), sum);
+    return other.digest();
+  };
+  EXPECT_EQ(digest_after_rounds(false), digest_after_rounds(true));
+}
+
 TEST_F(PagerTest, AFrozenNodeStaysUntilItsCheckpointIsDone) {
   write(kA, "frozen");
   const store::Changes in_flight = pager.freeze();
