@@ -2,6 +2,7 @@
 
 #include "base/era.h"
 #include "base/intervals.h"
+#include "base/prefetch.h"
 #include "base/probes.h"
 #include "tree/locate.h"
 
@@ -37,6 +38,9 @@ const OwnedBranch* OwnedBranches::find(Position at) const {
 void OwnedBranches::find_all(std::span<const Position> positions, const OwnedBranch** found) const {
   index_.find_all<tree::kMostDescents>(by_low_, positions, found,
                                        [](const OwnedBranch& owned) { return high_of(owned); });
+  for (const OwnedBranch* owned : std::span(found, positions.size())) {
+    if (owned != nullptr) prefetch<kCacheLineBytes + 1>(&owned->branch.root);
+  }
 }
 
 OwnedBranch* OwnedBranches::find(Position at) {

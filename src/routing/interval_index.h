@@ -1,6 +1,6 @@
 // Speeds up the search of a map of intervals (base/intervals.h) that is searched far more often
-// than it changes. A flat index (route_index.h) leads to the only interval that can hold a key. It
-// is made after as many searches as the map has entries.
+// than it changes. A flat index (route_index.h) of their ends tells which interval holds a key, if
+// any, without reading one. It is made after as many searches as the map has entries.
 #pragma once
 
 #include <array>
@@ -25,7 +25,7 @@ class IntervalIndex {
     return *this;
   }
 
-  // Call this whenever the map gains or loses an entry.
+  // Call this whenever the map gains or loses an entry. No entry's interval may change.
   void drop() {
     flat_.reset();
     searches_without_ = 0;
@@ -33,7 +33,7 @@ class IntervalIndex {
 
   // The value whose interval holds `at`, or null.
   const Value* find(const Map& map, Position at, auto high_of) {
-    if (!flat_ && ++searches_without_ > map.size()) make(map);
+    if (!flat_ && ++searches_without_ > map.size()) make(map, high_of);
     return settle(map, at, flat_ ? flat_->find(at.key) : std::nullopt, high_of);
   }
 
@@ -41,7 +41,7 @@ class IntervalIndex {
   template <size_t kMost>
   void find_all(const Map& map, std::span<const Position> positions, const Value** values,
                 auto high_of) {
-    if (!flat_ && (searches_without_ += positions.size()) > map.size()) make(map);
+    if (!flat_ && (searches_without_ += positions.size()) > map.size()) make(map, high_of);
     std::array<std::optional<const Value*>, kMost> candidates;
     if (flat_) {
       std::array<std::string_view, kMost> keys;
@@ -59,20 +59,21 @@ class IntervalIndex {
   // `candidate` is what the flat index has said, if anything.
   static const Value* settle(const Map& map, Position at, std::optional<const Value*> candidate,
                              auto high_of) {
-    if (!candidate) {
-      const auto found = find_interval(map, at, high_of);
-      return found == map.end() ? nullptr : &found->second;
+    if (candidate) [[likely]] {
+      return *candidate;
     }
-    if (*candidate == nullptr) return nullptr;
-    const std::string_view high = high_of(**candidate);
-    return (at.before ? at.within({}, high) : is_below(at.key, high)) ? *candidate : nullptr;
+    const auto found = find_interval(map, at, high_of);
+    return found == map.end() ? nullptr : &found->second;
   }
 
-  void make(const Map& map) {
+  void make(const Map& map, auto high_of) {
     std::optional<const Value*> first = nullptr;
     typename Flat::Boundaries boundaries;
     for (const auto& [low, value] : map) {
+      if (!boundaries.empty() && boundaries.back().first == low) boundaries.pop_back();
       (low.empty() ? first : boundaries.emplace_back(low, std::nullopt).second) = &value;
+      const std::string_view high = high_of(value);
+      if (!high.empty()) boundaries.emplace_back(high, static_cast<const Value*>(nullptr));
     }
     flat_.emplace(first, boundaries);
   }
