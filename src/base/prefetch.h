@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstddef>
+#include <string_view>
 
 namespace roamtree {
 
@@ -16,6 +17,11 @@ template <size_t kBytes>
   for (size_t offset = 0; offset < kBytes; offset += kCacheLineBytes) {
     __builtin_prefetch(static_cast<const char*>(start) + offset);
   }
+  asm volatile("");
+}
+
+[[gnu::always_inline]] inline void prefetch(std::string_view bytes) {
+  for (size_t at = 0; at < bytes.size(); at += kCacheLineBytes) __builtin_prefetch(&bytes[at]);
   asm volatile("");
 }
 
