@@ -63,6 +63,7 @@ class Pager final : public tree::NodeSource {
     return found == slots_.end() ? nullptr : use(found->second);
   }
   void expect(NodeId id) override { prefetch_key(slots_, id); }
+  const tree::Node* begin_get(NodeId id) override;
   // Notes that an operation gave up waiting. If a load is running, the cache grows for a while to
   // keep the nodes that the operation has gathered.
   void note_abandoned_wait();

@@ -1,6 +1,6 @@
 // A group's checkpoint in one file, in either of two formats (docs/formats/data-directory.md): a
 // page file (store/pages/page_file.h), or below feature level 10 an LMDB file (store/node_file.h).
-// Every call blocks, except `read_at_once`.
+// Every call blocks, except `read_at_once` and `expect_read`.
 //
 // A read that fails is no damage, since the disk may falter with every byte intact. A flaw counts
 // only if it shows again and again while the rest of the file can be read. If that cannot be read
@@ -42,9 +42,10 @@ class CheckpointFile : public std::enable_shared_from_this<CheckpointFile> {
   virtual Result<Checkpoint> open() = 0;
   virtual Status create(const Path& draft) = 0;
 
-  // These three are as in NodeStore.
+  // These four are as in NodeStore.
   virtual Result<std::vector<tree::NodeRef>> read(std::span<const NodeId> ids) = 0;
   virtual tree::NodeRef read_at_once(NodeId id) = 0;
+  virtual void expect_read(NodeId /*id*/) {}
   bool was_read_whole_at_open() const { return was_read_whole_at_open_; }
   // Its descriptor is negative unless the file has been opened.
   virtual const File& file() const = 0;

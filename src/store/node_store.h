@@ -104,6 +104,8 @@ class NodeStore {
   // Like `read`, for one node, if that needs no wait for the disk or for another thread. Null says
   // nothing about the node: the caller must then `read` it.
   virtual tree::NodeRef read_at_once(NodeId id) = 0;
+  // A hint that this node will soon be read at once. It has no effect but on the processor's cache.
+  virtual void expect_read(NodeId /*id*/) {}
 
   // Once it is open: whether opening it checked every node. Otherwise only a scrub does.
   virtual bool was_read_whole_at_open() const { return false; }

@@ -1,7 +1,8 @@
 // Holds a group's current file, and replaces it: by a copy that has arrived, by its conversion to a
 // page file, or by a copy of itself if another program has taken its name.
 //
-// Any thread may call `file` and `read_at_once`. The rest runs in the group's strand.
+// Any thread may call `file`, `read_at_once` and `expect_read`. The rest runs in the group's
+// strand.
 #pragma once
 
 #include <memory>
@@ -26,6 +27,9 @@ class StoreSlot {
   tree::NodeRef read_at_once(NodeId id) {
     const std::unique_lock lock(mutex_, std::try_to_lock);
     return lock ? file_->read_at_once(id) : tree::NodeRef();
+  }
+  void expect_read(NodeId id) {
+    if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) file_->expect_read(id);
   }
 
   // Opens the store, or creates an empty one.

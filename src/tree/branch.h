@@ -29,6 +29,9 @@ class NodeSource {
   virtual const Node* peek(NodeId /*id*/) { return nullptr; }
   // A hint that the node will soon be asked for. It has no effect but on the processor's cache.
   virtual void expect(NodeId /*id*/) {}
+  // For a caller who has other work to do meanwhile. Returns the node if that is quick, and
+  // otherwise prepares for a `get` of it.
+  virtual const Node* begin_get(NodeId id) { return get(id); }
 };
 
 // A handle on one branch. It is a plain value; the nodes themselves are in a NodeSource.

@@ -1,7 +1,8 @@
 // Finds the places of several keys at once.
 //
 // One descent waits for memory about ten times in a row. These take their steps in turn, and each
-// asks for the memory of its next step first, so all of them wait together.
+// asks for the memory of its next step first, so all of them wait together. Those that need a node
+// which is not in memory are finished last, when the source has had time to find where it lies.
 #pragma once
 
 #include <span>

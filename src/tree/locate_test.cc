@@ -62,6 +62,38 @@ TEST(Locate, FindsWhatSingleDescentsDoInTreesOfDifferentHeights) {
   }
 }
 
+// Has every third node only when it is asked for in earnest.
+class SlowNodes : public NodeSource {
+ public:
+  explicit SlowNodes(NodeSource& all) : all_(all) {}
+  const Node* get(NodeId id) override { return all_.get(id); }
+  const Node* begin_get(NodeId id) override { return ++asked_ % 3 == 0 ? nullptr : get(id); }
+
+ private:
+  NodeSource& all_;
+  size_t asked_ = 0;
+};
+
+TEST(Locate, FinishesTheDescentsWhoseNodesWereNotAtHand) {
+  Random random(1);
+  TestTree tree(400);
+  for (int row = 0; row < 3000; row++) tree.put({awkward_key(random), "v"});
+  SlowNodes source(tree.nodes);
+  std::vector<std::string> keys(500);
+  std::vector<Descent> descents;
+  descents.reserve(keys.size());
+  for (std::string& key : keys) {
+    descents.push_back({&source, tree.branch.root, key = awkward_key(random)});
+  }
+  locate(descents);
+  for (const Descent& descent : descents) {
+    const Place alone = locate(tree.nodes, tree.branch, descent.key);
+    ASSERT_EQ(descent.place.leaf, alone.leaf);
+    ASSERT_EQ(descent.place.index, alone.index);
+    ASSERT_EQ(descent.missing, kNoNode);
+  }
+}
+
 TEST(Locate, BeginsToLoadAMissingNodeAndNamesIt) {
   TestTree tree;
   tree.load(pack_held_seats(0, 1000));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/prefetch.h"
 #include "store/bytes.h"
 #include "store/id_search.h"
 #include "store/workers.h"
@@ -83,6 +84,7 @@ std::optional<NodeTable> NodeTable::take(std::string_view& from,
     }
     block.kept = std::make_shared<KeptVector<Entry>>(allowance);
   }
+  table.index_blocks();
   return table;
 }
 
@@ -95,9 +97,28 @@ void NodeTable::put(std::string& to) const {
   }
 }
 
+void NodeTable::index_blocks() {
+  lasts_.resize(blocks_.size());
+  std::ranges::transform(blocks_, lasts_.begin(), &Block::last);
+}
+
+// A binary search without branches, which would be mispredicted.
 const NodeTable::Block* NodeTable::block_from(NodeId id) const {
-  const auto found = std::ranges::lower_bound(blocks_, id, {}, &Block::last);
-  return found == blocks_.end() ? nullptr : &*found;
+  size_t at = 0;
+  for (size_t left = lasts_.size(); left > 0; left /= 2) {
+    at += (left - left / 2) * static_cast<size_t>(lasts_[at + left / 2] < id);
+  }
+  return at == blocks_.size() ? nullptr : &blocks_[at];
+}
+
+void NodeTable::expect(NodeId id) const {
+  const Block* block = block_from(id);
+  const Entries* entries = block == nullptr || id < block->first ? nullptr : block->kept->get();
+  if (entries == nullptr) return;
+  constexpr size_t kEntriesAround = 4;
+  const size_t guess = guess_place(entries->size(), block->first, block->last, id);
+  prefetch<(2 * kEntriesAround + 1) * sizeof(Entry)>(
+      &(*entries)[guess - std::min(guess, kEntriesAround)]);
 }
 
 NodeTable::Edit::Edit(const NodeTable& table, const File& file)
@@ -147,6 +168,7 @@ NodeTable NodeTable::Edit::write(SegmentWriter& writer, SegmentMap& map,
     append_blocks(run, is_last, writer, allowance, next.blocks_);
     run.clear();
   }
+  next.index_blocks();
   return next;
 }
 

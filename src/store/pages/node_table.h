@@ -52,9 +52,15 @@ class NodeTable {
   const std::vector<Block>& blocks() const { return blocks_; }
   // The block with the first node from this ID on, or null.
   const Block* block_from(NodeId id) const;
+  // Has the processor fetch the node's entry, if its block is in memory.
+  void expect(NodeId id) const;
 
  private:
+  void index_blocks();
+
   std::vector<Block> blocks_;
+  // Each block's `last` again, so that a search touches few cache lines.
+  std::vector<NodeId> lasts_;
 };
 
 // One commit's changes to a table.

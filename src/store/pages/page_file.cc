@@ -129,6 +129,10 @@ tree::NodeRef PageFile::read_at_once(NodeId id) {
   });
 }
 
+void PageFile::expect_read(NodeId id) {
+  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) version_->table.expect(id);
+}
+
 Status PageFile::check_frame(const File& file) const {
   const auto [status, metas] = read_metas(file, path_.string());
   if (!status.ok()) return status;

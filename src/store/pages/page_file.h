@@ -38,6 +38,7 @@ class PageFile final : public CheckpointFile {
   Status create(const Path& draft) override;
   Result<std::vector<tree::NodeRef>> read(std::span<const NodeId> ids) override;
   tree::NodeRef read_at_once(NodeId id) override;
+  void expect_read(NodeId id) override;
   const File& file() const override { return file_; }
   Result<Checkpoint> commit_if_room(const Changes& changes, bool with_spare_record) override;
   Status add_to_draft(const Changes& changes) override;

@@ -118,7 +118,7 @@ std::optional<Version> Version::read(const File& file, const Meta& meta, bool ne
 size_t Version::memory_bytes() const {
   // With its counts of references.
   constexpr size_t kBytesPerBlock =
-      sizeof(NodeTable::Block) + sizeof(KeptVector<NodeTable::Entry>) + 16;
+      sizeof(NodeTable::Block) + sizeof(NodeId) + sizeof(KeptVector<NodeTable::Entry>) + 16;
   return table.blocks().size() * kBytesPerBlock + segments.size() * sizeof(Segment) +
          roots.size() * sizeof(Ref) + checkpoint.blob.size();
 }
