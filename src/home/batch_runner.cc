@@ -69,7 +69,8 @@ void BatchRunner::find_branches(std::span<BatchedCall> calls, tree::Descent* des
     descents[index] = {.source = positions[index].before ? nullptr : &parts_.leadership.nodes(),
                        .root = call.owned->branch.root,
                        .key = call.flat.key,
-                       .rows = rows_of(call.flat)};
+                       .rows = rows_of(call.flat),
+                       .may_borrow = !call.flat.is_write()};
   }
 }
 

@@ -54,7 +54,7 @@ class Pager final : public tree::NodeSource {
   const tree::Node* get(NodeId id) override {
     const auto found = slots_.find(id);
     if (found == slots_.end()) [[unlikely]] {
-      return miss(id);
+      return miss(id, nullptr);
     }
     return use(found->second);
   }
@@ -64,6 +64,7 @@ class Pager final : public tree::NodeSource {
   }
   void expect(NodeId id) override { prefetch_key(slots_, id); }
   const tree::Node* begin_get(NodeId id) override;
+  const tree::Node* borrow(NodeId id, tree::NodeRef& loan) override;
   // Notes that an operation gave up waiting. If a load is running, the cache grows for a while to
   // keep the nodes that the operation has gathered.
   void note_abandoned_wait();
@@ -144,7 +145,8 @@ class Pager final : public tree::NodeSource {
     slot.used_in_turn = cache_.turn_;
     return slot.node.get();
   }
-  const tree::Node* miss(NodeId id);
+  // `loan` is null unless the caller borrows the node.
+  const tree::Node* miss(NodeId id, tree::NodeRef* loan);
   void want(NodeId id);
   void loaded(uint64_t number, store::Result<std::vector<tree::NodeRef>> result);
   void change_in_place(const tree::LeafChange& change);

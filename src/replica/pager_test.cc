@@ -365,6 +365,33 @@ TEST_F(FullCacheTest, AScanOfColdNodesPushesNoHotOneOut) {
   EXPECT_LE(cache.clean_bytes(), 1000 * tree::kPageBytes);
 }
 
+TEST_F(FullCacheTest, ALeafThatIsBorrowedIsKeptOnlyIfItIsWantedAgain) {
+  const size_t bytes_before = cache.clean_bytes();
+  tree::NodeRef loan;
+  const tree::Node* borrowed = pager.borrow(kA, loan);
+  EXPECT_EQ(borrowed, store.nodes.at(kA).get());
+  EXPECT_EQ(loan.get(), borrowed);
+  EXPECT_EQ(pager.peek(kA), nullptr);
+  EXPECT_EQ(cache.clean_bytes(), bytes_before);
+
+  loan = {};
+  EXPECT_EQ(pager.borrow(kA, loan), borrowed);
+  EXPECT_FALSE(loan);
+  EXPECT_EQ(pager.peek(kA), borrowed);
+}
+
+TEST_F(FullCacheTest, ABorrowerGetsTheLatestContentsAndNothingFromAStoreThatIsBeingReplaced) {
+  tree::NodeRef loan;
+  pager.borrow(kA, loan);
+  change_in_place(pager, kA, "new");
+  EXPECT_EQ(pager.borrow(kA, loan)->value_at(0), "new");
+
+  pager.suspend();
+  EXPECT_EQ(pager.borrow(kB, loan), nullptr);
+  pager.resume();
+  EXPECT_TRUE(pager.has_loads_to_start());
+}
+
 TEST_F(FullCacheTest, NodesThatBecomeHotTakeThePlaceOfThoseThatWere) {
   for (const uint64_t first : {1, 1001, 2001}) {
     for (int pass = 0; pass < 6; ++pass) {

@@ -32,6 +32,9 @@ class NodeSource {
   // For a caller who has other work to do meanwhile. Returns the node if that is quick, and
   // otherwise prepares for a `get` of it.
   virtual const Node* begin_get(NodeId id) { return get(id); }
+  // Like `get`, for a caller who will only read the node, and at once. A source need not keep such
+  // a node. It then leaves the only reference in `loan`.
+  virtual const Node* borrow(NodeId id, NodeRef& /*loan*/) { return get(id); }
 };
 
 // A handle on one branch. It is a plain value; the nodes themselves are in a NodeSource.

@@ -28,10 +28,14 @@ struct Descent {
   std::string_view key;
   // How many rows will be read from there.
   size_t rows = 1;
+  // Whether the leaf is needed no longer than this object lasts, as by a read.
+  bool may_borrow = false;
   // The result. It stays unknown if a node must be loaded first. That is then `missing`, and its
   // load has begun.
   Place place;
   NodeId missing = kNoNode;
+  // The leaf, if the source has not kept it.
+  NodeRef loan;
 };
 
 // About as many as a core can wait for at once.
