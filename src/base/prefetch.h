@@ -22,6 +22,7 @@ template <size_t kBytes>
 
 [[gnu::always_inline]] inline void prefetch(std::string_view bytes) {
   for (size_t at = 0; at < bytes.size(); at += kCacheLineBytes) __builtin_prefetch(&bytes[at]);
+  __builtin_prefetch(bytes.end());
   asm volatile("");
 }
 

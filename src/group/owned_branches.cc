@@ -39,7 +39,7 @@ void OwnedBranches::find_all(std::span<const Position> positions, const OwnedBra
   index_.find_all<tree::kMostDescents>(by_low_, positions, found,
                                        [](const OwnedBranch& owned) { return high_of(owned); });
   for (const OwnedBranch* owned : std::span(found, positions.size())) {
-    if (owned != nullptr) prefetch<kCacheLineBytes + 1>(&owned->branch.root);
+    if (owned != nullptr) prefetch<2 * kCacheLineBytes>(&owned->branch.root);
   }
 }
 
