@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/prefetch.h"
 #include "net/answer_section.h"
 #include "net/fields.h"
 
@@ -11,9 +10,6 @@ namespace {
 
 // A trace that has not moved for this long has lost its call or its answer.
 constexpr Duration kTraceLife = 10s;
-// A packet's fields have gathered for milliseconds, and each tells where the next begins, so a walk
-// over them would wait for memory at every one. The link is about to copy them all anyway.
-constexpr size_t kMostPrefetchedFieldBytes = 32 << 10;
 
 // The number of the call in an encoded continuation or reply.
 uint64_t call_named_in(std::string_view message) {
@@ -116,7 +112,6 @@ void Tracer::attach(std::string_view fields, pb::Packet& packet, Instant now) {
 }
 
 void Tracer::attach_to_fields(std::string_view fields, pb::Packet& packet, Instant now) {
-  prefetch(fields.substr(0, kMostPrefetchedFieldBytes));
   CallSection section;
   AnswerHeader header;
   for (FieldReader field(fields); field.next();) {

@@ -39,20 +39,6 @@ class Search {
   [[gnu::always_inline]] void prefetch() const {
     __builtin_prefetch(entries_.start_of(rank_ + left_ / 2));
   }
-  // Asks for the seven entries that the next kStepsForeseen steps may read.
-  static constexpr size_t kStepsForeseen = 3;
-  [[gnu::always_inline]] void prefetch_next_steps() const {
-    const size_t half = left_ / 2;
-    const size_t quarter = half / 2;
-    prefetch();
-    for (const size_t from : {rank_, rank_ + left_ - half}) {
-      for (const size_t at : {quarter / 2, quarter, half - quarter + quarter / 2}) {
-        __builtin_prefetch(entries_.start_of(from + at));
-      }
-    }
-  }
-  // Every entry that a later step may read is among this many from `rank` on.
-  size_t left() const { return left_; }
   // For a search that runs alone: asks for both entries that the step after the next may read.
   [[gnu::always_inline]] void prefetch_either_next() const {
     __builtin_prefetch(entries_.start_of(rank_ + left_ / 4));
