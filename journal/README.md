@@ -151,6 +151,7 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [flat-home](flat-home.md) | A home runs a packet's calls as one batch, and what each step gained |
 | [flat-moves](flat-moves.md) | Calls wait flat for a move, and are forwarded flat after it |
 | [applying-a-batch](applying-a-batch.md) | A replica looks up a batch's writes once, a take erases in place, and why request IDs still make slices small |
+| [cache-misses](cache-misses.md) | Where groups and the pager wait for memory, and the little that prefetching gained |
 | [scouts](scouts.md) | A scan or a take that meets empty branches has those ahead looked at all at once |
 | [sampled-trace](sampled-trace.md) | A sample of calls is traced through client, relay and home, and no clocks need agree |
 | [waking-reads](waking-reads.md) | Reads sleep until their leaf has been erased or loaded |
