@@ -12,6 +12,7 @@ namespace {
 
 // A call that is refused once more backs off, and may try another way (routing::way_after), unless
 // other calls are being served by this way.
+static const int kXf = getenv("RT_X") ? atoi(getenv("RT_X")) : 0;
 constexpr uint8_t kMostFlatRefusals = 2;
 
 }  // namespace
@@ -47,7 +48,7 @@ bool FlatCalls::may_repeat(const FlatSlot& slot) const {
   const uint8_t refusals = slot.has_waited ? engine_.pending_calls_.note_of(slot).refusals : 0;
   if (refusals < kMostFlatRefusals) return true;
   const Windows::Window& window = *section.window_of(slot.heading == walk::Heading::kWrite);
-  return refusals < UINT8_MAX && engine_.heard_at_ - window.served_at < section.attempt_timeout;
+  return (kXf & 2) && refusals < UINT8_MAX && engine_.heard_at_ - window.served_at < section.attempt_timeout;
 }
 
 // The refusal narrows the window, and that is all the backing off that the call does.

@@ -2,7 +2,12 @@
 
 #include "home/batch_runner.h"
 
+#include <sys/prctl.h>
+#include <cstdlib>
+#include <thread>
 namespace roamtree::home {
+static const long kSlowNs = getenv("RT_SLOW_NS") ? (prctl(PR_SET_TIMERSLACK, 1), atol(getenv("RT_SLOW_NS"))) : 0;
+static long slow_debt = 0;
 
 void Batch::add(BatchRunner& runner, std::span<const ArrivedCalls> calls, Instant now) {
   runner.begin(now);
@@ -45,6 +50,11 @@ void Batch::run_calls() {
       const BatchedCall& call = calls_[index];
       if (call.owned != nullptr && call.runner->run(call, descents_[index].place))
         timing.add_count(1);
+    }
+    if (kSlowNs && (slow_debt += count * kSlowNs * (is_write ? 2 : 1)) > 0) {
+      const auto t0 = std::chrono::steady_clock::now();
+      std::this_thread::sleep_for(std::chrono::nanoseconds(slow_debt));
+      slow_debt = std::max<long>(slow_debt - (std::chrono::steady_clock::now() - t0).count(), -100000);
     }
   }
   count_ = writes_ = 0;

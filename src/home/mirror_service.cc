@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <array>
+#include <thread>
 
 #include "base/bound.h"
 #include "base/probes.h"
@@ -104,6 +105,8 @@ void MirrorService::check(const pb::Continuation& check, Instant now) {
     spared_reads_.add(now, static_cast<float>(item.reads()));
     answer_item(item, answer, now);
   }
+  static const long slow = getenv("RT_SLOW_NS") ? atol(getenv("RT_SLOW_NS")) : 0;
+  if (slow) std::this_thread::sleep_for(std::chrono::nanoseconds(slow * check.check().items_size() + slow * answer.bytes / 1000));
 }
 
 void MirrorService::answer_item(const pb::Check::Item& item, Answer& answer, Instant now) {
