@@ -19,6 +19,7 @@
 #include "balance/requests.h"
 #include "balance/retirement.h"
 #include "balance/settings.h"
+#include "balance/shared_leads.h"
 #include "balance/stall_detector.h"
 #include "balance/transfers.h"
 #include "base/random.h"
@@ -56,12 +57,14 @@ class Planner {
   bool resize_groups(pb::Directory& next, Layout& layout, Transfers& transfers) const;
   void even_out_replicas(const pb::Directory& next, Layout& layout, Transfers& transfers);
   void gather_sets(pb::Directory& next, Layout& layout, Transfers& transfers);
+  void place_leaders(pb::Directory& next, const Layout& layout);
 
   const Settings& settings_;
   ClusterView cluster_view_;
   StallDetector stalls_{settings_, cluster_view_};
   DataBalancer data_balancer_;
   Offers offers_{cluster_view_};
+  SharedLeads shared_leads_;
   Retirement retirement_{settings_, cluster_view_};
   Requests requests_{settings_, cluster_view_, stalls_};
   // Since when each group that is not founded has had all its members up, and no leader.

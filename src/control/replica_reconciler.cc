@@ -212,6 +212,16 @@ PeerId ReplicaReconciler::wanted_leader(const replica::Replica& replica,
   return is_fit(first) ? first : kNobody;
 }
 
+// Whether the planner wants this gathered leader to keep some of its groups, and so not the others.
+bool ReplicaReconciler::is_being_helped() const {
+  return directory_.topology().gather_leaders() &&
+         std::ranges::any_of(assignments_, [&](const auto& entry) {
+           const replica::Replica* replica = host_.find(entry.first);
+           return entry.first != kTopGroup && entry.second.members.front() == self_ &&
+                  replica != nullptr && replica->leads();
+         });
+}
+
 void ReplicaReconciler::return_leadership(replica::Replica& replica, Assignment& assignment) {
   const PeerId wanted = wanted_leader(replica, assignment);
   if (wanted == kNobody) {
@@ -230,12 +240,14 @@ void ReplicaReconciler::return_leadership(replica::Replica& replica, Assignment&
   // A starved server is saturated by any load, so it waits only for a member that has let it down.
   // Nor does a relay wait that stands in for a lost leader, since it has the lost relays' clients
   // too.
-  const bool is_starved = slow_server_detector_.stolen() >= balance::kStarvedShare;
+  // The same goes for a leader that is given help because it is full (balance/shared_leads.h).
+  const bool needs_relief = slow_server_detector_.stolen() >= balance::kStarvedShare ||
+                            (slow_server_detector_.is_saturated(self_) && is_being_helped());
   const bool is_surge =
-      (slow_server_detector_.is_saturated(self_) && !directory_.is_relay(self_) && !is_starved) ||
+      (slow_server_detector_.is_saturated(self_) && !directory_.is_relay(self_) && !needs_relief) ||
       slow_server_detector_.is_saturated(wanted);
   const int doublings = is_surge ? kMostDoublings : assignment.recent_handovers;
-  const bool is_urgent = is_starved || (directory_.is_relay(self_) && has_silent_member(replica));
+  const bool is_urgent = needs_relief || (directory_.is_relay(self_) && has_silent_member(replica));
   const int delays = (1 << doublings) - (is_urgent ? 1 : 0);
   if (now - assignment.caught_up_since < settings_.hand_over_delay * delays) return;
   // The next leader would count the silence afresh.

@@ -55,6 +55,7 @@ class ReplicaReconciler {
   bool hand_over_if_slow(replica::Replica& replica, Assignment& assignment);
   // The member that should lead in this server's place, or kNobody.
   PeerId wanted_leader(const replica::Replica& replica, const Assignment& assignment) const;
+  bool is_being_helped() const;
   void return_leadership(replica::Replica& replica, Assignment& assignment);
 
   const ControlSettings& settings_;
