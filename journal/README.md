@@ -128,6 +128,7 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [event-loop](event-loop.md) | epoll against Asio and io_uring |
 | [signal](signal.md) | The one measure of load, and the price of a process's time |
 | [openings](openings.md) | Where the time of an opening goes, and what shortens it |
+| [shared-leads](shared-leads.md) | A gathered leader that stays full gives half of its groups to an idle member |
 | [moving-heat](moving-heat.md) | An appended tail is told from a hot range, even behind a long backlog |
 | [a-lost-zone](a-lost-zone.md) | Where a lost zone's leaders and relays go, and how soon |
 | [cold-start](cold-start.md) | Where a cold start's time goes, relays that went on leading, and a crowd that was not counted |
