@@ -28,12 +28,12 @@ bool relays_in(const pb::Topology& topology, PeerId server) {
 
 }  // namespace
 
-void SharedLeads::note(const absl::btree_map<PeerId, Figures>& figures, Instant now) {
+void SharedLeads::note(const absl::btree_map<PeerId, LeadFigures>& figures, Instant now) {
   const auto weight = static_cast<float>(-std::expm1(-1.0 * (now - now_) / kLeadMemory));
   now_ = now;
   absl::erase_if(watched_, [&](const auto& entry) { return !figures.contains(entry.first); });
   for (const auto& [server, latest] : figures) {
-    Figures& mean = watched_.try_emplace(server, Watched{latest, now}).first->second.figures;
+    LeadFigures& mean = watched_.try_emplace(server, Watched{latest, now}).first->second.figures;
     mean = {std::lerp(mean.busy, latest.busy, weight),
             std::lerp(mean.work, std::min(latest.work, 1.0F), weight), latest.stolen};
   }
@@ -117,7 +117,7 @@ void SharedLeads::help(PeerId leader, Leads& leads, const pb::Topology& topology
 bool SharedLeads::would_fit_on_one(const Leads& leads) const {
   return std::ranges::all_of(leads | std::views::keys, [&](PeerId leader) {
     if (!is_known(leader)) return false;
-    const Figures& own = figures_of(leader);
+    const LeadFigures& own = figures_of(leader);
     float busy = own.busy;
     for (const PeerId other : leads | std::views::keys) {
       if (other != leader) busy += std::max(figures_of(other).work, own.work);

@@ -19,26 +19,26 @@
 
 namespace roamtree::balance {
 
+// In shares of the server's time, as in pb::Load and StolenShares.
+struct LeadFigures {
+  float busy = 0;
+  float work = 0;
+  float stolen = 0;
+};
+
 class SharedLeads {
  public:
   using MayChange = absl::FunctionRef<bool(const pb::Directory::Group&)>;
 
-  // In shares of the server's time, as in pb::Load and StolenShares.
-  struct Figures {
-    float busy = 0;
-    float work = 0;
-    float stolen = 0;
-  };
-
   // Call this once in a report period, with all servers that are present.
-  void note(const absl::btree_map<PeerId, Figures>& figures, Instant now);
+  void note(const absl::btree_map<PeerId, LeadFigures>& figures, Instant now);
   // Reorders the members of some groups. Returns the groups that must not be gathered.
   std::set<GroupId> share(pb::Directory& directory, MayChange may_change);
 
  private:
   struct Watched {
     // The stolen share is the latest, and the others are means.
-    Figures figures;
+    LeadFigures figures;
     // Its present groups have been its own since then.
     Instant since{};
   };
@@ -46,7 +46,7 @@ class SharedLeads {
   using Leads = absl::btree_map<PeerId, std::vector<pb::Directory::Group*>>;
 
   bool is_known(PeerId server) const;
-  const Figures& figures_of(PeerId server) const { return watched_.at(server).figures; }
+  const LeadFigures& figures_of(PeerId server) const { return watched_.at(server).figures; }
   float least_busy_to_help(const pb::Topology& topology) const;
   void help(PeerId leader, Leads& leads, const pb::Topology& topology);
   bool would_fit_on_one(const Leads& leads) const;

@@ -26,7 +26,7 @@ class SharedLeadsTest : public testing::Test {
   int run_for(Duration length, float work) {
     int changes = 0;
     for (const Instant end = now + length; now < end; now += 240ms) {
-      absl::btree_map<PeerId, SharedLeads::Figures> figures{{relay, {.busy = relay_busy}}};
+      absl::btree_map<PeerId, LeadFigures> figures{{relay, {.busy = relay_busy}}};
       for (const PeerId server : {leader, follower}) {
         const float own = work * static_cast<float>(leads_of(server)) / 12;
         figures[server] = {.busy = std::min(own > 0 ? 0.33F + own : 0.25F, 1.0F), .work = own};
