@@ -31,6 +31,23 @@ So heat between where the tail began and where it is now counts as the tail's.
 That version also gave 2 s of patience at once, to heat of any size. In one simulated opening of ten, the event was left out for that long, and a call took 3.8 s.
 It took two passes for enough, and the opening was the second. With patience that must be earned, the same opening waited 135 ms. Hence that, a third pass, and a least work of a tenth of a server.
 
+## Holding a tail still does not serve one that is too much for a home
+
+The hopping on the fleet was reproduced in the simulator, with 30 servers and `append` at 800,000 from its first moment, which is about 1.3 homes' work.
+Commit 3ce257dc then held a tail still as soon as its branch had grown by two slices, which a new home sees without any memory.
+
+| For 4 s, one seed | Moves | Median, ms | Slowest |
+|---|---|---|---|
+| As released | 76 | 55 to 220 | 519 |
+| Held still | 11 | Rising to over 1,000 | 2,982 |
+
+The second run had values of 1,500 bytes, to make the branch grow at the fleet's rate; a call's price was the same. On real processes that shared three cores, two runs of each differed by more than the designs did.
+
+**So the hopping helps, and the change was taken out.** While the old home clears its backlog, the new one serves the newest keys, so two homes work at once.
+On the fleet one home served about 400,000 calls a second at most, and the hopping tail far more. Held still, it would have refused a third of 600,000.
+By the same token, a tail that grows slowly beyond one home is now held there, and may be served worse than by 0.10.0. That was not measured.
+What would meet the aim is to hop on purpose and without a seal: cut ahead of the tail once its home has a standing queue, and give the empty keys to an idle server.
+
 ## What is left
 
 - The simulated load rose over half a second. We infer that one which begins beyond a home's means is dealt out before its third pass. Each new home then starts with a long backlog, and no memory.

@@ -36,7 +36,9 @@ The late moves nearly all went to the opening's first home, which had dealt ever
 In the seed that fails, one server's plans came to nothing for a second, as its targets seem to have declined. A target now takes a slice if it stays a tenth below the source, which did not mend that seed.
 Since [openings are dealt by room](openings.md#a-fleet-in-the-simulator) and calls move flat, 24 of 30 seeds pass; which of the two did that is not known. The six others make three to six moves.
 Nearly all of those leave servers at loads of 0.8 to 0.9, where the rule of half the median's spare time begins. Such a server crosses that line by the noise of its samples, at any time.
-A line that rises once a load has been borne for a while should mend that, and was not built.
+That was the guess, and it was at best incomplete. A line that rises once a load has been borne (462352b5) changed nothing: the same 7 seeds of 30 failed with and without it, so it was taken out.
+Three of four failing seeds that were traced had a hand-over for slowness. The story charges a server by pausing it, so a busy one looks starved, gives all its groups to its followers, and those must then shed keys.
+With the detector off, 3 seeds fail, again with and without the line. So the story should charge the server's clock instead; the last three are not explained.
 The price is that one server may stay at 0.2 while most are at 0.7 and some at 0.8.
 
 ## Each change's gain

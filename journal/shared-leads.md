@@ -17,8 +17,15 @@ Under `uniform` at 2.5M, one was full with its cold keys alone, and 73,000 calls
 | One group at a time | A helper costs the same links for one group as for six. Not built |
 | **The planner gives half, while the relays have more room than the leader** | Relays fill as leaders are added, which ends the sharing by itself |
 
+## Measured
+
+In [the simulator](openings.md#a-fleet-in-the-simulator), 60 servers with 20 gathered leaders served `uniform` at 2.1M, with 8 µs for a read and 10 for a write. That filled all the leaders.
+They became 22 after 3 s and 49 after 7 s. The p99 went from 1,012 ms to 41, and no call failed. That is one run, and none was made without sharing.
+No simulated server counts as saturated, so each hand-over there waited 2 s or more. At 1.35M, with the busiest leader at about 0.85, nothing was shared.
+
 ## What is left
 
+- A leader that is still clearing its backlog 3 s after it was helped gets a second helper, which it may not need.
 - The planner does not know which groups are hot. A leader that is full with one tail or one row may hand that over for nothing, up to twice.
 - A follower's cache has only what was written, so the helper begins with cold reads.
 - A set that has lost a member is not shared.
