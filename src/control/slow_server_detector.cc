@@ -18,6 +18,8 @@ constexpr size_t kTicksPerReport = 4;
 constexpr int kReportLifeTicks = 5 * kTicksPerReport;
 // Peers that have slowed at the same moment need time to say so.
 constexpr size_t kTicksBeforeActing = 3 * kTicksPerReport;
+// A server is slow at present if it has waited in one of this many ticks.
+constexpr size_t kTicksOfPresent = 5;
 // For this long after a server was slow, it does not take over from another slow one. A slow disk
 // looks fast while nothing is read from it, so where all are slow a group would otherwise go round
 // and round.
@@ -160,8 +162,17 @@ bool SlowServerDetector::is_stuck() const { return delay_ >= kStuckDelay; }
 
 // A member that is slow now and then is still far better than one that is stuck.
 bool SlowServerDetector::should_take_over(PeerId server) const {
-  return slow_ticks_ >= kTicksBeforeActing && delay_of(server) * kSpeedRatio <= delay_ &&
-         (is_stuck() || !was_slow_lately(server));
+  return slow_ticks_ >= kTicksBeforeActing && is_still_waiting() &&
+         delay_of(server) * kSpeedRatio <= delay_ && (is_stuck() || !was_slow_lately(server));
+}
+
+// The quartile stays high for over a second after a bad spell. A hand-over would then mend nothing,
+// and would put all this server's work on peers that have their own.
+bool SlowServerDetector::is_still_waiting() const {
+  for (size_t age = 1; age <= kTicksOfPresent; age++) {
+    if (waits_[(ticks_ - age) % waits_.size()] >= settings_.slow_delay) return true;
+  }
+  return false;
 }
 
 void SlowServerDetector::receive(PeerId from, const pb::Slowness& slowness) {

@@ -54,6 +54,7 @@ class SlowServerDetector {
   Duration measure_remoteness();
   Duration measure_farthest_majority() const;
   Duration measure_wait(Instant due, Instant last_turn, Instant now, Duration remoteness);
+  bool is_still_waiting() const;
   Duration delay_of(PeerId server) const;
   const PeerReport* fresh_report_from(PeerId server) const;
   bool was_slow_lately(PeerId server) const;
