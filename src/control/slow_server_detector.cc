@@ -80,12 +80,14 @@ Duration SlowServerDetector::upper_quartile(Samples samples) {
 }
 
 // Compares this server's shortest round trip with the shortest of its peers', so that neither one
-// slow peer nor a cluster that is spread far apart counts as remote.
+// slow peer nor a cluster that is spread far apart counts as remote. Packets queue for a saturated
+// peer, and that may be the only one that a follower hears.
 Duration SlowServerDetector::measure_remoteness() {
   std::optional<net::Distance> least;
   for (const PeerId peer : peers_of(transport_.self(), host_)) {
     const std::optional<net::Distance> distance = transport_.distance_of(peer);
     if (!distance || transport_.silence_of(peer) > kReportLifeTicks * settings_.tick) continue;
+    if (is_saturated(peer)) continue;
     least = {std::min(distance->round_trip, least.value_or(*distance).round_trip),
              std::min(distance->its_nearest, least.value_or(*distance).its_nearest)};
   }
