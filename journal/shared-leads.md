@@ -1,7 +1,7 @@
 # A full leader shares its groups
 
 **Decision.** A gathered leader that has been 88% busy for a second or two, and is 5 points fuller than the median relay, [gives half of its groups](../src/balance/shared_leads.h) to a member that is no relay and is under 50% busy.
-They are gathered again once any of the set's leaders would bear them all below 70%. The planner decides, and the hand-over waits for nothing. No fleet has run this.
+They are gathered again once each of two leaders is under half as busy as that. The planner decides, and the hand-over waits for nothing. No fleet has run this.
 
 ## The problem
 
@@ -22,6 +22,14 @@ Under `uniform` at 2.5M, one was full with its cold keys alone, and 73,000 calls
 In [the simulator](openings.md#a-fleet-in-the-simulator), 60 servers with 20 gathered leaders served `uniform` at 2.1M, with 8 µs for a read and 10 for a write. That filled all the leaders.
 They became 22 after 3 s and 49 after 7 s. The p99 went from 1,012 ms to 41, and no call failed. That is one run, and none was made without sharing.
 No simulated server counts as saturated, so each hand-over there waited 2 s or more. At 1.35M, with the busiest leader at about 0.85, nothing was shared.
+
+## What the stories found
+
+`FullLeader.*` offers one gathered leader 1.1 times what it can serve. It is helped after 1.6 s, and its backlog is gone 0.4 s later. As first built, it failed in two ways.
+
+- **A saturated leader never handed over.** Its followers hear only from it, so they took its queue for a slow network of their own, and declared themselves too slow to lead. A round trip to a saturated peer no longer counts.
+- **The groups were gathered and shared again every 7 s,** with a call of 1 s each time. Gathering added up estimated costs of calls, which leave out whatever is not timed. It now uses only the measured share of busy time.
+  That counts the cost of leading twice, so a set stays shared for longer than it needs to.
 
 ## What is left
 

@@ -19,8 +19,6 @@ constexpr float kBusyToBeHelped = 0.88F;
 constexpr float kBusyToHelp = 0.5F;
 // Each further leader costs every relay a link, so it must be this much fuller than the median one.
 constexpr float kFullerThanRelays = 0.05F;
-// Groups are gathered again if any of their leaders would then stay below this.
-constexpr float kBusyAfterGathering = 0.7F;
 
 bool relays_in(const pb::Topology& topology, PeerId server) {
   return std::ranges::count(topology.relays(), raw(server)) != 0;
@@ -34,8 +32,7 @@ void SharedLeads::note(const absl::btree_map<PeerId, LeadFigures>& figures, Inst
   absl::erase_if(watched_, [&](const auto& entry) { return !figures.contains(entry.first); });
   for (const auto& [server, latest] : figures) {
     LeadFigures& mean = watched_.try_emplace(server, Watched{latest, now}).first->second.figures;
-    mean = {std::lerp(mean.busy, latest.busy, weight),
-            std::lerp(mean.work, std::min(latest.work, 1.0F), weight), latest.stolen};
+    mean = {std::lerp(mean.busy, latest.busy, weight), latest.stolen};
   }
 }
 
@@ -112,17 +109,11 @@ void SharedLeads::help(PeerId leader, Leads& leads, const pb::Topology& topology
   }
 }
 
-// A slow machine would need longer for the others' work than they do, so each also counts as much
-// as its own.
+// Any of them may be the one, and a slow machine would need as long for each share as for its own.
 bool SharedLeads::would_fit_on_one(const Leads& leads) const {
   return std::ranges::all_of(leads | std::views::keys, [&](PeerId leader) {
-    if (!is_known(leader)) return false;
-    const LeadFigures& own = figures_of(leader);
-    float busy = own.busy;
-    for (const PeerId other : leads | std::views::keys) {
-      if (other != leader) busy += std::max(figures_of(other).work, own.work);
-    }
-    return busy < kBusyAfterGathering;
+    return is_known(leader) &&
+           figures_of(leader).busy * static_cast<float>(leads.size()) < kBusyToBeHelped;
   });
 }
 

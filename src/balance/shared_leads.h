@@ -19,10 +19,9 @@
 
 namespace roamtree::balance {
 
-// In shares of the server's time, as in pb::Load and StolenShares.
+// In shares of the server's time, as in flow::Signal and StolenShares.
 struct LeadFigures {
   float busy = 0;
-  float work = 0;
   float stolen = 0;
 };
 
@@ -37,7 +36,7 @@ class SharedLeads {
 
  private:
   struct Watched {
-    // The stolen share is the latest, and the others are means.
+    // The stolen share is the latest, and the busy one a mean.
     LeadFigures figures;
     // Its present groups have been its own since then.
     Instant since{};

@@ -29,7 +29,7 @@ class SharedLeadsTest : public testing::Test {
       absl::btree_map<PeerId, LeadFigures> figures{{relay, {.busy = relay_busy}}};
       for (const PeerId server : {leader, follower}) {
         const float own = work * static_cast<float>(leads_of(server)) / 12;
-        figures[server] = {.busy = std::min(own > 0 ? 0.33F + own : 0.25F, 1.0F), .work = own};
+        figures[server] = {.busy = std::min(own > 0 ? 0.33F + own : 0.25F, 1.0F)};
       }
       figures[follower].stolen = stolen_from_follower;
       const std::string before = serialize(directory);
@@ -62,7 +62,7 @@ TEST_F(SharedLeadsTest, AFullLeaderGivesHalfAwayOnceAndTheyAreGatheredWhenItHasC
   EXPECT_EQ(leads_of(leader), 6);
   EXPECT_EQ(leads_of(follower), 6);
   EXPECT_EQ(run_for(30s, 0.45F), 0);
-  EXPECT_EQ(run_for(10s, 0.3F), 1);
+  EXPECT_EQ(run_for(10s, 0.15F), 1);
   EXPECT_EQ(std::max(leads_of(leader), leads_of(follower)), 12);
 }
 
