@@ -10,6 +10,8 @@ STEP_S = 6
 RISE = 1.2
 # One bad step may be the host's fault.
 MISSES_IN_A_ROW = 2
+# The search gives up if no step is borne down to about a ninth of the first rate.
+MOST_STEPS_DOWN = 12
 # The long runs begin this far above the best step, and fall by this much at a time.
 FIRST_LONG_RUN, FALL, MOST_LONG_RUNS = 1.1, 0.95, 12
 
@@ -25,16 +27,21 @@ def is_borne(result: dict, limit_ms: float) -> bool:
 
 
 def highest_borne(offer: Offer, rate: float, seconds: int, limit_ms: float) -> float:
-    """Climbs from `rate` in short steps, and then descends until a rate holds for `seconds`.
+    """Climbs in short steps, and then descends until a rate holds for `seconds`.
 
-    Returns zero if none does. Otherwise the last run was at that rate.
+    The climb begins at `rate`, or at the first step below it that is borne.
+    Returns zero if no rate holds. Otherwise the last run was at that rate.
     """
-    best, misses = 0.0, 0
+    lower = (rate / RISE**steps for steps in range(MOST_STEPS_DOWN + 1))
+    best = rate = next((step for step in lower if is_borne(offer(step, STEP_S), limit_ms)), 0.0)
+    if not best:
+        return 0
+    misses = 0
     while misses < MISSES_IN_A_ROW:
+        rate *= RISE
         if is_borne(offer(rate, STEP_S), limit_ms):
             best, misses = rate, 0
         else:
             misses += 1
-        rate *= RISE
-    rates = [best * FIRST_LONG_RUN * FALL**falls for falls in range(MOST_LONG_RUNS) if best]
+    rates = [best * FIRST_LONG_RUN * FALL**falls for falls in range(MOST_LONG_RUNS)]
     return next((rate for rate in rates if is_borne(offer(rate, seconds), limit_ms)), 0)

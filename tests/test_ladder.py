@@ -22,6 +22,17 @@ def test_only_a_rate_that_holds_for_long_is_borne(beyond):
     assert 380 < highest_borne(cluster(500, 400, beyond), 100, 65, 50) <= 400
 
 
-@pytest.mark.parametrize("briefly, for_long", [(50, 50), (500, 50)])
+@pytest.mark.parametrize("first_rate", [501, 900, 4000])
+def test_a_search_that_begins_too_high_descends(first_rate):
+    assert 380 < highest_borne(cluster(500, 400, {"errors": 1}), first_rate, 65, 50) <= 400
+
+
+def test_a_cluster_that_misses_its_first_steps_while_it_warms_up_is_not_underrated():
+    offers = iter([cluster(0, 0, {"errors": 1})] * 2)
+    warm = cluster(500, 400, {"errors": 1})
+    assert 380 < highest_borne(lambda rate, seconds: next(offers, warm)(rate, seconds), 100, 65, 50) <= 400
+
+
+@pytest.mark.parametrize("briefly, for_long", [(5, 5), (500, 50)])
 def test_none_is_borne_far_below_the_steps(briefly, for_long):
     assert highest_borne(cluster(briefly, for_long, {"errors": 1}), 100, 65, 50) == 0
