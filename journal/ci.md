@@ -205,3 +205,6 @@ The stories under the address sanitizer take 176 of those minutes, and end last.
 | d14cbdd0 | Warm | 1,239 | 569 | Passed |
 
 Both times miss their limits, of 25 and 15 minutes. The tests of real processes take 15 minutes one after another, and the stories under the address sanitizer 176 CPU minutes.
+
+A fourth run, in a fresh clone, failed in one test of real processes at a load of 59. There the builds write 13 GB from the compiler's cache in the first minutes, just as those tests begin, and the run took 26.6 GB of disk.
+Timed jobs now begin after the last build. That the builds' writes caused any one failure is not shown. No test's limit or load has changed.

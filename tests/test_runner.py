@@ -35,6 +35,13 @@ def test_a_step_waits_for_every_job_that_it_needs(run, tmp_path):
     assert not list(tmp_path.glob("rt-*"))
 
 
+def test_a_timed_step_waits_for_builds_that_it_does_not_need(run):
+    code, _ = run("""
+        Step("timed", "", "test -e built", is_timed=True),
+        Step("first", "builds", "sleep 1"), Step("second", "builds", "sleep 1; touch built", ("first",))""")
+    assert code == 0
+
+
 def test_the_first_failure_ends_the_run_and_is_named_last(run):
     code, lines = run("""
         Step("slow", "", "sleep 1000", is_timed=True),

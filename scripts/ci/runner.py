@@ -2,7 +2,8 @@
 
 One queue has all that only computes. The other has the tests that use real clocks, which mostly
 wait: while one of those runs, the computing keeps off a quarter of the cores, and gives way on the
-rest. A job starts whenever its queue has a free core. See journal/ci.md.
+rest. They begin after the builds, whose gigabytes would hold up their syncs. Otherwise a job starts
+whenever its queue has a free core. See journal/ci.md.
 """
 
 import fcntl
@@ -74,7 +75,8 @@ class Runner:
             if (self.failures and not self.keep_going) or not self.has_room(LEAST_FREE_BYTES):
                 return
             self.release_steps()
-            self.start_jobs(is_timed=True)
+            if not self.is_building():
+                self.start_jobs(is_timed=True)
             # A process that forks just then escapes a move, so it is repeated from time to time.
             if self.computing_cpus() != computing_cpus or tick % 200 == 0:
                 for job in self.running:
@@ -84,6 +86,10 @@ class Runner:
             if not self.running:
                 return
             time.sleep(0.05)
+
+    def is_building(self) -> bool:
+        busy = {job.step.name for job in self.running} | {name for name, rest in self.waiting.items() if rest}
+        return any(step.stage == "builds" and step.name in busy for step in self.steps)
 
     def computing_cpus(self) -> set[int]:
         if any(job.step.is_timed for job in self.running):
