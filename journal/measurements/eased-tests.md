@@ -30,12 +30,8 @@ Each was read by somebody who did not write it.
 | The gateway's tests that `MULTI`, `MSET` and `INCR` are refused | They use a command that is still lacking, and the others must now work | Accepted |
 | `test_a_stop_tells_each_command_whether_it_ran` | Its keys come in pairs, so that a pipeline is many batches | Accepted. A unit test has a stop within a batch |
 | `SequencerTest.CallsWaitForARunningWrite…` | Reads also wait for a write that waits | Stricter |
-<<<<<<< HEAD
-| W4 in the outside check: every write behind an `UNKNOWN` is refused | An unbroken run of writes may share the same `UNKNOWN`. The changelog names that break. Another connection still checks that none takes effect without those before it | Changed by the second reader, and read by the gateway's author |
+| W4 in the outside check: every write behind an `UNKNOWN` is refused | An unbroken run of writes may share the same `UNKNOWN`, unless all commands overlap. The changelog names that break. Another connection still checks that none takes effect without those before it | Changed by the second reader, and read by the gateway's author |
 | Three widths in `WindowsTest` | They follow from a narrowing of 0.8, and are still exact | Accepted |
 | The script of D22 | Its pipeline has an `INCR` behind each `SET` | Accepted. Batches had made it too quick to show the open bug |
-=======
-| W4 in the outside check: every write behind an `UNKNOWN` is refused | An unbroken run of writes may share the same `UNKNOWN`, unless all commands overlap. The changelog names that break. Another connection still checks that none takes effect without those before it | Changed by the second reader, and read by the gateway's author |
->>>>>>> next
 | `Contention.ARefusalNamesTheKey…` | It must reach a new rare path, which random runs need not, since they do so only 4 times in 600 | Accepted |
 | `test_a_damaged_store_is_rebuilt_in_the_room_that_it_had` | It waits for either warning of a full disk, and now also asserts that no snapshot has been installed yet. In 7 of 14 runs the server found room for an empty store at once, presumably in dead pages of its page files, and warned of the copy instead. It healed in all, and in 7 more with 128 KiB left on purpose | Changed by the second reader |
