@@ -111,3 +111,11 @@ The CI's short run missed it, and one of a minute found it. Now no reply leaves 
 - A batch of lookups uses no mirror.
 - Batches of different gateways that share a hot key contend as writes across groups do. That was not measured.
 - The first batch after a silence is like a single write to [D36](bugs/D36-a-close-that-is-lost-again.md): no reply comes between its commands that could draw a reset.
+
+## A batch that writes begins with a write
+
+The outside check's run `sleepers` (seed 107183) saw a pipeline get `REFUSED` for a `GET`, and then `UNKNOWN` for the `SET` behind it, four times. The two were one batch, which was in doubt, and such a batch's reads are refused.
+But the manual promises that nothing runs behind a refusal, and redis-py raises only a pipeline's first error. A program that repeats a refused pipeline could so have made an `INCR` twice.
+
+Now no write joins a batch that began with a read, so the first error of a batch in doubt is always `UNKNOWN`. A mixed pipeline that begins with reads takes one more round, of lookups that are not logged; that was not measured.
+Answering those reads with `UNKNOWN` would have cost nothing, but no read has ever had that answer. `NoWriteIsTriedBehindAReadThatIsTheFirstToFail` is the test.

@@ -35,3 +35,5 @@ Each was read by somebody who did not write it.
 | The script of D22 | Its pipeline has an `INCR` behind each `SET` | Accepted. Batches had made it too quick to show the open bug |
 | `Contention.ARefusalNamesTheKey…` | It must reach a new rare path, which random runs need not, since they do so only 4 times in 600 | Accepted |
 | `test_a_damaged_store_is_rebuilt_in_the_room_that_it_had` | It waits for either warning of a full disk, and now also asserts that no snapshot has been installed yet. In 7 of 14 runs the server found room for an empty store at once, presumably in dead pages of its page files, and warned of the copy instead. It healed in all, and in 7 more with 128 KiB left on purpose | Changed by the second reader |
+| Two tests of batches in `ConversationTest` | Their pipelines begin with a write, since [no other batch writes](../pipelines-as-batches.md#a-batch-that-writes-begins-with-a-write). One had required `UNKNOWN` behind a first `REFUSED`, which broke W4 | Stricter |
+| `test_none_is_borne_far_below_the_steps` | Its cluster bears a twentieth of the first rate, and not half, which the search now finds | Accepted. The former case asserted the fault, and four new ones check the descent |

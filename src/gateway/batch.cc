@@ -39,6 +39,7 @@ Call batch_of(Operation operation) {
 }  // namespace
 
 bool BatchBuilder::add(const Call& call) {
+  if (first_ != nullptr && !first_->is_write() && call.is_write()) return false;
   const auto is_written = [&](const std::string& key) { return written_.contains(key); };
   std::vector<AtomicStep>& steps = operation_.steps;
   const size_t before = steps.size();

@@ -4,6 +4,9 @@
 // Each command is a *part*. A condition becomes a step that can fail, and then no part has run. So
 // a batch's result covers only its first `count` parts (batch_runner.h), and the rest wait again.
 // No two parts write one key, since a watch would be shown only the last.
+//
+// A batch that writes begins with a write. If it is in doubt, its reads are refused, and a client
+// whose first error is a refusal takes it that nothing from there on has run.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>

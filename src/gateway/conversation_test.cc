@@ -212,10 +212,10 @@ TEST_F(ConversationTest, ByDefaultAPipelinesReadsAreMadeInOrderAsInRedis) {
 }
 
 TEST_F(ConversationTest, ABatchGivesEachOfItsPartsItsOwnReply) {
-  send("GET a\nSET b 1\nDEL c\nGET b\nINCR d\nSET b 2\n");
+  send("SET b 1\nGET a\nDEL c\nGET b\nINCR d\nSET b 2\n");
   EXPECT_EQ(parts, 5);
-  answer("a", {.rows = {{"b", "1"}, {"d", "8"}}, .row_steps = {5, 6}, .count = 5});
-  EXPECT_EQ(replies(), "$-1\r\n+OK\r\n:0\r\n$1\r\n1\r\n:8\r\n");
+  answer("b", {.rows = {{"b", "1"}, {"d", "8"}}, .row_steps = {5, 6}, .count = 5});
+  EXPECT_EQ(replies(), "+OK\r\n$-1\r\n:0\r\n$1\r\n1\r\n:8\r\n");
   answer("b");
   EXPECT_EQ(shared_state.rows.used, 0);
 }
@@ -231,10 +231,18 @@ TEST_F(ConversationTest, RepliesThatAWriteFollowsLeaveInTwoPacketsOfWholeReplies
 }
 
 TEST_F(ConversationTest, OfABatchInDoubtOnlyTheWritesThatWereTriedAreUnknown) {
-  send("GET a\nSET b 1\nSET c 1\n");
-  answer("a", {.outcome = Outcome::kUnknown, .message = "Who knows.", .count = 2});
-  EXPECT_THAT(replies(), MatchesRegex("-REFUSED [^\r]*\r\n-UNKNOWN [^\r]*\r\n-REFUSED [^\r]*\r\n"));
+  send("SET a 1\nGET b\nSET c 1\nSET d 1\n");
+  answer("a", {.outcome = Outcome::kUnknown, .message = "Who knows.", .count = 3});
+  EXPECT_THAT(replies(), MatchesRegex("(-UNKNOWN [^\r]*\r\n-REFUSED [^\r]*\r\n){2}"));
   EXPECT_TRUE(conversation.is_over());
+}
+
+TEST_F(ConversationTest, NoWriteIsTriedBehindAReadThatIsTheFirstToFail) {
+  send("GET a\nGET b\nINCR c\n");
+  EXPECT_EQ(parts, 2);
+  answer("a", {.outcome = Outcome::kRefused, .message = "No home."});
+  EXPECT_THAT(replies(), MatchesRegex("(-REFUSED [^\r]*\r\n){3}"));
+  EXPECT_THAT(running(), IsEmpty());
 }
 
 TEST_F(ConversationTest, NoWriteJoinsABatchBehindACommandThatFailsByClosing) {
