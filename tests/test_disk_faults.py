@@ -10,7 +10,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness import DISK_FAILED, PATIENTLY, REFUSED, UNKNOWN, wait_until
+from harness import DISK_FAILED, PATIENTLY, REFUSED, UNKNOWN, in_background, wait_until
 from load import under_load
 from store_files import PAGE, committed_entries, in_either_format, pages_of_large_nodes
 
@@ -49,8 +49,7 @@ def await_checkpoint(server):
     def large_stores():
         return [file for file in server.disk.glob("nodes/*.lmdb") if committed_entries(file) > 64]
 
-    wait_until(large_stores)
-    return large_stores()[0]
+    return wait_until(large_stores)[0]
 
 
 def rot_nodes(store):
@@ -322,13 +321,30 @@ def mount_small_disk():
 
 
 def fill_up(server):
-    """As another program would. Returns the file that has taken all the room."""
+    """As another program would. Returns the file that has taken all the room.
+
+    The disk may not stay full. A server that is short of room deletes the spare files of its log, and
+    gives back the unused pages of its stores, which can come to more than its reserve.
+    """
     assert server.disk.is_mount(), "this would fill the disk that all tests share"
     ballast = server.disk / "ballast"
     with pytest.raises(OSError), ballast.open("ab", buffering=0) as file:
         while True:
             file.write(bytes(1 << 20))
     return ballast
+
+
+@contextlib.contextmanager
+def kept_full(servers):
+    """As by a program that goes on writing, and so takes whatever room the servers give back."""
+    def write(stop):
+        while not stop.wait(0.02):
+            for server in servers:
+                fill_up(server)
+
+    ballasts = [fill_up(server) for server in servers]
+    with in_background([write]):
+        yield ballasts
 
 
 @contextlib.contextmanager

@@ -8,8 +8,8 @@ import pytest
 from harness import DONE, PATIENTLY, REFUSED, UNKNOWN, request_id, roamtree, wait_until
 from last_release import LAST_LEVEL
 from load import under_load
-from store_files import LMDB_FILES, committed_entries, is_page_file
-from test_disk_faults import fill_up, mount_small_disk  # noqa: F401 (a fixture)
+from store_files import LMDB_FILES, PAGE, committed_entries, is_page_file
+from test_disk_faults import fill_up, kept_full, mount_small_disk  # noqa: F401 (a fixture)
 
 # About 2 GB.
 MORE_ROWS_THAN_FIT = 500_000
@@ -97,11 +97,11 @@ def test_disks_that_another_program_fills_serve_reads_and_deletes(mount_small_di
     for seat in ("a-seat", "b-seat"):
         fleet("put", seat, "alice", *PATIENTLY)
     with under_load(fleet):
-        ballasts = [fill_up(server) for server in fleet.servers]
-        fleet.await_status(lambda status: any(outage["cause"] == "disks_full" for outage in status["outages"]))
-        fleet("delete", "b-seat", *PATIENTLY)
-        wait_until(lambda: all("waits for room" in server.log() for server in fleet.servers))
-        assert fleet("put", "b-seat2", "bob", "--timeout", 2, expect=None).returncode in (REFUSED, UNKNOWN)
+        with kept_full(fleet.servers) as ballasts:
+            fleet.await_status(lambda status: any(outage["cause"] == "disks_full" for outage in status["outages"]))
+            fleet("delete", "b-seat", *PATIENTLY)
+            wait_until(lambda: all("waits for room" in server.log() for server in fleet.servers))
+            assert fleet("put", "b-seat2", "bob", "--timeout", 2, expect=None).returncode in (REFUSED, UNKNOWN)
         assert fleet("get", "a-seat", *PATIENTLY).stdout == "alice\n"
         fleet.assert_none_has_ended(fleet.servers)
 
@@ -156,13 +156,20 @@ def test_a_damaged_store_is_rebuilt_in_the_room_that_it_had(mount_small_disk, ne
     server = fleet.servers[0]
     fleet("load", "-", *PATIENTLY, stdin=rows(range(30_000)))
     wait_until(lambda: all(sum(map(committed_entries, each.disk.glob("nodes/*.lmdb"))) > 30_000 for each in fleet.servers))
-    # Refilled by snapshots, it has no long log whose room would do instead.
     server.kill()
-    for folder in ("log", "nodes"):
-        shutil.rmtree(server.disk / folder)
-    server.start()
-    fleet.await_health()
-    server.kill()
+
+    # Refilled by snapshots, it has no long log or dead pages whose room would do instead, unless rows still moved.
+    def is_refilled_tightly():
+        for folder in ("log", "nodes"):
+            shutil.rmtree(server.disk / folder)
+        server.start()
+        fleet.await_health()
+        server.kill()
+        needed = PAGE * sum(map(committed_entries, server.disk.glob("nodes/*.lmdb")))
+        held = sum(file.stat().st_blocks * 512 for file in server.disk.glob("log/*.room"))
+        return shutil.disk_usage(server.disk).used - needed - held < 4 << 20
+
+    wait_until(is_refilled_tightly)
     with max(server.disk.glob("nodes/*.lmdb"), key=lambda file: file.stat().st_blocks).open("r+b") as store:
         store.write(bytes(4096))
     ballast = fill_up(server)
@@ -178,8 +185,17 @@ def test_a_damaged_store_is_rebuilt_in_the_room_that_it_had(mount_small_disk, ne
     fleet.assert_none_has_ended(fleet.servers)
 
 
+def leave_less_than_the_reserve(server):
+    """Whatever room the server gives back. Its own files must fit in the reserve, a tenth of the disk."""
+    ballast = fill_up(server)
+    wanted = shutil.disk_usage(server.disk).total * 9 // 10 + (1 << 20)
+    wait_until(lambda: fill_up(server).stat().st_size >= wanted)
+    os.truncate(ballast, wanted)
+    return ballast
+
+
 def test_a_store_keeps_its_format_until_the_disk_has_room_to_convert_it(mount_small_disk, new_fleet):
-    fleet = new_fleet([{}, {}, dict(LMDB_FILES)], prepare=lambda fleet: mount_small_disk(fleet.servers[0].disk, mib=400))
+    fleet = new_fleet([{}, {}, dict(LMDB_FILES)], prepare=lambda fleet: mount_small_disk(fleet.servers[0].disk, mib=1600))
     full, roomy, last = fleet.servers
     loaded = rows(range(10_000))
     fleet("load", "-", *PATIENTLY, stdin=loaded)
@@ -189,14 +205,13 @@ def test_a_store_keeps_its_format_until_the_disk_has_room_to_convert_it(mount_sm
 
     wait_until(lambda: sum(map(committed_entries, stores_of(full))) > 10_000)
     assert not any(is_page_file(store) for server in fleet.servers for store in stores_of(server))
-    ballast = fill_up(full)
-    # Enough for the identity and the log, and less than the reserve.
-    os.truncate(ballast, ballast.stat().st_size - (16 << 20))
+    ballast = leave_less_than_the_reserve(full)
     last.stop()
     del last.flags["--feature-level"]
     last.start()
     wait_until(lambda: all(map(is_page_file, stores_of(roomy))))
-    assert not all(map(is_page_file, stores_of(full)))
+    # A store that a snapshot has replaced is a page file at once.
+    assert sum(map(is_page_file, stores_of(full))) < len(stores_of(full)) / 2
     fleet.kill(*fleet.servers)
     for server in fleet.servers:
         server.start()
