@@ -208,3 +208,6 @@ Both times miss their limits, of 25 and 15 minutes. The tests of real processes 
 
 A fourth run, in a fresh clone, failed in one test of real processes at a load of 59. There the builds write 13 GB from the compiler's cache in the first minutes, just as those tests begin, and the run took 26.6 GB of disk.
 Timed jobs now begin after the last build. That the builds' writes caused any one failure is not shown. No test's limit or load has changed.
+
+Each worker kept its last 256 claims of ports, and a fleet needs 48 in a row. With about 25 workers on one machine, half of the 12,000 were claimed, and workers searched for minutes. Claims now end with their test.
+A test that lets a command run for 5 ms at a time could itself wait for a core meanwhile, and so let it finish. It now has real-time priority for that moment.

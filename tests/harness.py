@@ -1,6 +1,5 @@
 """Runs the real programs for the tests in this folder. Set ROAMTREE_BUILD to test another build."""
 
-import collections
 import concurrent.futures
 import contextlib
 import json
@@ -62,11 +61,25 @@ def pause(process):
     wait_until(lambda: is_paused(process.pid))
 
 
+@contextlib.contextmanager
+def never_waiting_for_a_core():
+    """For this thread, if it runs as root."""
+    usual = os.sched_getscheduler(0), os.sched_getparam(0)
+    with contextlib.suppress(PermissionError):
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+    try:
+        yield
+    finally:
+        os.sched_setscheduler(0, *usual)
+
+
 def pause_when(process, condition):
     """Runs the process only for moments between looks, so a slow look does not let it finish."""
     def holds():
-        process.send_signal(signal.SIGCONT)
-        time.sleep(0.005)
+        with never_waiting_for_a_core():
+            process.send_signal(signal.SIGCONT)
+            time.sleep(0.005)
+            process.send_signal(signal.SIGSTOP)
         pause(process)
         return condition()
 
@@ -98,7 +111,14 @@ def assert_promises_kept(history_path):
 
 
 # A port stays free until its server starts, so tests that run side by side claim it by a name.
-_claims = collections.deque(maxlen=256)
+_claims = []
+
+
+def release_ports():
+    """After each test, or a few dozen workers would leave no long row free. A server that outlives
+    its test keeps its port by listening on it."""
+    while _claims:
+        _claims.pop().close()
 
 
 def free_ports(count):
