@@ -19,8 +19,9 @@
 //    the oldest has used half of its timeout. None is refused.
 //  - Once the queues have grown so for longer than a surge lasts, there is an *overload*. The
 //    newest call goes first, and the rest are refused after a short wait, until few are.
-//  - A backlog that has come near its calls' timeouts is an overload too, but only to calls with
-//    such timeouts. Unless backlogs are broad, it is one only in its own window.
+//  - A backlog that has come near its calls' timeouts is an overload too, if its queue would also
+//    take that long to serve. It is one only to calls with such timeouts, and only in its own
+//    window, unless such backlogs are broad by themselves.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -100,6 +101,9 @@ class Windows {
     // Those that no attempt has stated yet.
     uint32_t new_calls = 0;
     uint32_t refusals = 0;
+    // Since the last review: the attempts, and the new calls that have met a backlog.
+    uint32_t attempts = 0;
+    uint32_t delayed = 0;
     absl::btree_set<Ticket> queue;
     Instant newest_came_at{};
     Instant narrowed_at{};
@@ -116,6 +120,8 @@ class Windows {
     bool has_room() const { return static_cast<float>(out) < width; }
     // Zero for a group that marks nothing. That is away, and not overloaded.
     Duration backlog(Instant now) const;
+    // The period is that in which `attempts` were made.
+    bool is_near_timeouts(Instant now, Duration period) const;
   };
 
   explicit Windows(const WindowSettings& settings) : settings_(settings) {}
@@ -166,10 +172,7 @@ class Windows {
   size_t most_queued_ = 0;
   Duration surged_for_{};
   bool is_surging_ = false;
-  // Since the last review: the attempts, and the new calls that have met a backlog.
-  uint64_t attempts_ = 0;
-  uint64_t delayed_ = 0;
-  // Whether a backlog met many of the calls at some time in the present overload.
+  // Whether the present overload has, at some time, met many of the calls.
   bool is_overload_broad_ = false;
   // The attempts and the refusals since the overload was last judged.
   uint64_t sent_ = 0;

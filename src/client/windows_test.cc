@@ -304,6 +304,43 @@ TEST_F(OneSlowRange, GetsNoCallOfAnotherRangeRefused) {
   EXPECT_EQ(other.queue.size(), 20);
 }
 
+// As after an opening: a move has brought them from a slow home to one that is catching up.
+TEST_F(WindowsTest, AFewOldCallsGetNoneRefusedInAQueueThatIsServedInTime) {
+  timeout = 4s;
+  offer(5, 1s);
+  for (uint64_t serial = 1; serial <= 200; serial++) {
+    try_enter(kBusy, {.serial = serial, .timeout = timeout, .began_at = now - 3s});
+  }
+  offer(5, 600ms);
+  offer(2, 2s);
+  EXPECT_EQ(refused, 0);
+}
+
+TEST_F(WindowsTest, AStuckRangeGetsNoCallRefusedWhereOthersWaitBriefly) {
+  timeout = 4s;
+  offer(8, 200ms);
+  Windows::Window& stuck = windows.window_of({GroupId{2}});
+  stuck.out = 100;
+  int stuck_calls = 0;
+  for (; stuck_calls < 500; stuck_calls++) {
+    windows.answered(stuck, now, /*marked=*/true, now);
+    try_enter(stuck.key, {.serial = next_serial++, .timeout = timeout}, /*is_new=*/true);
+    offer(4, kRoundTrip);
+  }
+  EXPECT_LT(stuck.queue.size(), 10);
+  EXPECT_EQ(refused + stuck.queue.size(), stuck_calls);
+}
+
+TEST_F(WindowsTest, AnOverloadOfShortTimeoutsThatMovesIsRefusedAtOnce) {
+  timeout = 1s;
+  offer(20, 2s);
+  offer(0, 100ms);
+  busy = {GroupId{2}};
+  refused = 0;
+  offer(20, 200ms);
+  EXPECT_GT(refused, 100);
+}
+
 TEST_F(WindowsTest, RefusesBeforeAShortTimeoutRunsOut) {
   timeout = 1s;
   offer(20, 1250ms);
