@@ -27,6 +27,19 @@ Keys keys_in(const std::string& packed) {
   return keys;
 }
 
+// Its links can stand still in the middle of a packet.
+struct PausingNetwork : InflatingNetwork {
+  explicit PausingNetwork(const Clock& time) : clock(time) {}
+
+  size_t arriving_bytes(LinkId /*link*/) const override { return paused_at ? 1000 : 0; }
+  Duration time_since_transfer(LinkId /*link*/) const override {
+    return paused_at ? clock.now() - *paused_at : Duration::max();
+  }
+
+  const Clock& clock;
+  std::optional<Instant> paused_at;
+};
+
 class EngineTest : public ::testing::Test {
  protected:
   // Only the first server is dialled until a call needs another.
@@ -116,7 +129,7 @@ class EngineTest : public ::testing::Test {
   std::optional<Result> result;
   routing::ManualClock clock;
   Random random{1};
-  InflatingNetwork network;
+  PausingNetwork network{clock};
   Engine engine{{.options = {.cluster = {"a:1"}, .timeout = kTimeout, .policy = Policy::kShip},
                  .max_unsent_bytes = 3 * kMaxValueBytes},
                 network,
@@ -433,6 +446,27 @@ TEST_F(EngineTest, AScanResumesAtALostChunkAndTakesNoRowTwice) {
   send_chunk(first, {"f", "t"}, {"p", "g"}, true);
   send_chunk(second, {"a", "m"}, {"g", "a"}, false);
   EXPECT_THAT(keys_found(), ElementsAre("x", "p", "g", "a"));
+}
+
+// As when TCP sends a lost segment again.
+TEST_F(EngineTest, AScanAsksNothingTwiceWhileItsLinkPausesWithinAnAnswer) {
+  engine.scan({.timeout = 10s}, keep());
+  const Sent attempt = next_attempt();
+  for (const KeyRange& range : {KeyRange{"", "f"}, KeyRange{"f", "m"}, KeyRange{"m", ""}}) {
+    network.paused_at = clock.now();
+    for (; clock.now() < *network.paused_at + 900ms; clock.elapsed += 1ms) engine.turn();
+    EXPECT_THAT(network.take(), IsEmpty());
+    send_chunk(attempt, range, {range.low + "a"}, /*continues=*/!range.high.empty());
+  }
+  EXPECT_THAT(keys_found(), ElementsAre("a", "fa", "ma"));
+}
+
+TEST_F(EngineTest, AScanAsksAgainIfTheRestOfAnAnswerNeverComes) {
+  engine.scan({.timeout = 10s}, keep());
+  next_attempt();
+  network.paused_at = clock.now();
+  next_attempt();
+  EXPECT_LE(clock.now() - *network.paused_at, 1500ms);
 }
 
 TEST_F(EngineTest, ChunksThatWereOvertakenDoNotCrowdOutOneThatIsEarly) {

@@ -22,7 +22,10 @@ using ::testing::Pair;
 struct Recorder : Process {
   explicit Recorder(const LoopSettings& settings = {}) : loop(settings) {}
 
-  void receive(LinkId /*from*/, std::string_view packet) override { packets.emplace_back(packet); }
+  void receive(LinkId from, std::string_view packet) override {
+    packets.emplace_back(packet);
+    last_link = from;
+  }
   void link_closed(LinkId link, bool connected) override { closed.emplace_back(link, connected); }
   Instant turn() override {
     if (is_done()) loop.stop();
@@ -38,6 +41,7 @@ struct Recorder : Process {
   TcpNetwork& network = loop.network();
   std::function<bool()> is_done;
   std::vector<std::string> packets;
+  LinkId last_link = kNoLink;
   std::vector<std::pair<LinkId, bool>> closed;
 };
 
@@ -111,6 +115,29 @@ TEST_P(EitherWay, CarriesPacketsInOrderWhenTheSocketFills) {
     client.run_until([&] { return client.packets.size() == sent.size(); });
     ASSERT_TRUE(std::exchange(client.packets, {}) == sent);
   }
+}
+
+// The two ends take turns, and the sockets between them hold far less than the packet.
+TEST_P(EitherWay, TellsOfAPacketThatHasPartlyArrived) {
+  Recorder server(settings);
+  ASSERT_EQ(server.network.listen("127.0.0.1:0"), std::nullopt);
+  Recorder client(settings);
+  client.is_done = server.is_done = [] { return false; };
+  const LinkId link = client.network.dial(server.network.address().to_string());
+  client.network.send(link, "hello");
+  bool has_told = false;
+  while (client.packets.empty()) {
+    const bool was_greeted = !server.packets.empty();
+    server.loop.run_until(server, Instant{});
+    if (!was_greeted && !server.packets.empty()) {
+      server.network.send(server.last_link, std::string(kMaxPacketBytes, 'x'));
+    }
+    client.loop.run_until(client, Instant{});
+    has_told |= client.network.arriving_bytes(link) > 0 &&
+                client.network.time_since_transfer(link) != Duration::max();
+  }
+  EXPECT_TRUE(has_told);
+  EXPECT_EQ(client.network.arriving_bytes(link), 0);
 }
 
 // Takes longer over a "costly" packet than clients have in a whole turn.
