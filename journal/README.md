@@ -105,6 +105,7 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [gathered-leaders](gathered-leaders.md) | One leader for each set of members, on the machine that loses least time |
 | [slow-relays](slow-relays.md) | Clients leave a slow relay within two seconds |
 | [flat-client](flat-client.md) | A call is a slot at its client, and becomes an object in place |
+| [cold-starts](cold-starts.md) | A few old calls are no overload, and what the fleet's failed calls had in common |
 | [fair-windows](fair-windows.md) | Clients share a congested home by their queues, and one slow range refuses nothing early |
 | [sampled-policy](sampled-policy.md) | Only a sample of reads is put to the policy while no mirror pays |
 | [flat-waiting](flat-waiting.md) | Calls wait flat, and an overload is judged by how long they have waited |
