@@ -211,3 +211,18 @@ Timed jobs now begin after the last build. That the builds' writes caused any on
 
 Each worker kept its last 256 claims of ports, and a fleet needs 48 in a row. With about 25 workers on one machine, half of the 12,000 were claimed, and workers searched for minutes. Claims now end with their test.
 A test that lets a command run for 5 ms at a time could itself wait for a core meanwhile, and so let it finish. It now has real-time priority for that moment.
+
+### Full disks that did not stay full
+
+The test that failed the fourth run assumed that a disk stays full once a file has taken all its room. The product was right. The first guess was that page files had given dead pages back, but it was the log.
+As room gets tight, the log deletes its spare files, 31 MiB there. If that came while the test's file was still growing, the file took the room. If it came later, 47 MiB were free, the reserve is 40, and every store was converted. That showed in one run of four.
+
+To find the others, both chances were forced. Servers were paused while their disks were filled, and a trial build checkpointed every 2 s in place of 30, as if the test had run slowly.
+
+| Test | What it assumed | Now |
+|---|---|---|
+| A store keeps its format | That 16 MiB stay the only room | The file takes over nine tenths of the disk, so the reserve is never free |
+| Another program fills all disks | That a checkpoint would find no room. After an earlier checkpoint, 12 to 15 MiB came back, and the forced run waited in vain | That program goes on writing |
+| A damaged store is rebuilt in its own room | That a server which snapshots have refilled has nothing to give back. Found by reading, and not seen to fail | It is refilled until that holds |
+
+The other tests of faulty and full disks passed when so forced, at a load of 170 to 300, but for that of the slow disk, whose peers were probably slow too.
