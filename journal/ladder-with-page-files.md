@@ -67,6 +67,21 @@ Three servers with two cores each and one shared disk, 30 million rows of 128 by
 
 No call that was sent failed. Release 0.8.0 served 18,000, and stalled for seconds.
 
+## A cold page cache
+
+Three servers with two cores each had 3 million rows of 128 bytes, and `--memory-mib 192 --cache-mib 16`. `dd iflag=nocache` dropped their stores from the page cache five times a second, which left 34 to 53 MB of 1,200 in it.
+Other work kept the disk and the other cores busy. Steps lasted 4 to 10 s, and each client had at most 50,000 calls open.
+
+| Offered | Served | p99 in ms | The idle disk's limit |
+|---|---|---|---|
+| 20,000 gets, three runs | All | 9, 16, 6 | |
+| 240,000 gets, three runs | 103,000, 164,000, 141,000 | 1,200 to 2,500 | 130,000 reads a second |
+| 5,000 puts | All | 9 | |
+| 40,000 puts | 12,000, and 33 timed out | 3,200 | 20,000, if each page is read first |
+
+Release 0.8.0 took turns with it, but **its gets cannot be compared**. It maps its files, so 420 to 700 MB stayed cached, and it served 116,000, 240,000 and 240,000.
+Even so, its p99 at 5,000 puts was 1,065 ms, and of 40,000 it served 3,100, while 87,000 timed out. No answer was wrong in either.
+
 ## Failed calls in an upgrade with kills
 
 A run of the conversion with kills had failed 3,334 calls, and left no record. So three servers with 12 million keys went from 0.10.0 to page files under 10,000 calls a second, and were killed nine times, twice during conversions, each time once the cluster was healthy.

@@ -61,7 +61,7 @@ In the product: three servers with one core and 50 million keys each, freshly lo
 | MB written a second by all three, when 180,000 are offered | 170; 241; 248 | 235; 370; 357 |
 | GiB on the disk at the end | 5.5 | 6.9 to 7.0 |
 
-The first pair began at 150,000. The page files' program also had the change to evictions that is listed below. [Six servers with relays](ladder-with-page-files.md) were measured later. **A cold page cache was not.**
+The first pair began at 150,000. The page files' program also had the change to evictions that is listed below. [Six servers with relays](ladder-with-page-files.md) were measured later, as was [a cold page cache](ladder-with-page-files.md#a-cold-page-cache).
 
 ## What failed, and wrong guesses
 
