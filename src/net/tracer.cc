@@ -11,6 +11,16 @@ namespace {
 // A trace that has not moved for this long has lost its call or its answer.
 constexpr Duration kTraceLife = 10s;
 
+// A packet's fields were written over several turns, and have mostly left the cache. Each one's
+// length leads to the next, so a walk would wait for them one at a time (journal/cost-of-links.md).
+[[gnu::always_inline]] inline void prefetch_fields(std::string_view fields) {
+  constexpr size_t kLineBytes = 64;
+  // More would push the first lines out again.
+  constexpr size_t kMostBytes = 256 << 10;
+  const size_t bytes = std::min(fields.size(), kMostBytes);
+  for (size_t at = 0; at < bytes; at += kLineBytes) __builtin_prefetch(&fields[at]);
+}
+
 // The number of the call in an encoded continuation or reply.
 uint64_t call_named_in(std::string_view message) {
   static_assert(int{pb::Continuation::kCallFieldNumber} == int{pb::Reply::kCallFieldNumber});
@@ -114,6 +124,7 @@ void Tracer::attach(std::string_view fields, pb::Packet& packet, Instant now) {
 void Tracer::attach_to_fields(std::string_view fields, pb::Packet& packet, Instant now) {
   CallSection section;
   AnswerHeader header;
+  prefetch_fields(fields);
   for (FieldReader field(fields); field.next();) {
     if (field.tag() == bytes_tag(pb::Packet::kCallSectionsFieldNumber)) {
       if (!read_section(field.bytes(), section) || section.header.trace == 0) continue;
