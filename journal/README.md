@@ -110,6 +110,7 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [flat-waiting](flat-waiting.md) | Calls wait flat, and an overload is judged by how long they have waited |
 | [sending-thread](sending-thread.md) | A second thread wrote a busy server's packets, until flat calls made it needless |
 | [cost-of-a-turn](cost-of-a-turn.md) | The waits of a relayed call, links that take turns, and spinning |
+| [cost-of-links](cost-of-links.md) | The cipher, copies and cache misses in a relay's loop |
 | [takeovers](takeovers.md) | Followers replace a silent leader within its lease |
 | [cold-clients](cold-clients.md) | Routes in linear time, which did not mend the cold start |
 | [moves-on-noise](moves-on-noise.md) | Only load that lasts, and does not shrink, moves a range |
