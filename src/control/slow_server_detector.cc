@@ -20,9 +20,9 @@ constexpr int kReportLifeTicks = 5 * kTicksPerReport;
 constexpr size_t kTicksBeforeActing = 3 * kTicksPerReport;
 // A server is slow at present if it has waited in one of this many ticks.
 constexpr size_t kTicksOfPresent = 5;
-// For this long after a server was slow, it does not take over from another slow one. A slow disk
-// looks fast while nothing is read from it, so where all are slow a group would otherwise go round
-// and round.
+// For this long after a server was slow, it is judged as a successor by the worst that it reported.
+// A slow disk looks fast while nothing is read from it, so where all are slow a group would
+// otherwise go round and round.
 constexpr Duration kSuspectFor = 1min;
 // No working disk or network keeps a server waiting for this long, time after time.
 constexpr Duration kStuckDelay = 3s;
@@ -164,8 +164,8 @@ bool SlowServerDetector::is_stuck() const { return delay_ >= kStuckDelay; }
 
 // A member that is slow now and then is still far better than one that is stuck.
 bool SlowServerDetector::should_take_over(PeerId server) const {
-  return slow_ticks_ >= kTicksBeforeActing && is_still_waiting() &&
-         delay_of(server) * kSpeedRatio <= delay_ && (is_stuck() || !was_slow_lately(server));
+  const Duration theirs = std::max(delay_of(server), is_stuck() ? 0ns : worst_delay_of(server));
+  return slow_ticks_ >= kTicksBeforeActing && is_still_waiting() && theirs * kSpeedRatio <= delay_;
 }
 
 // The quartile stays high for over a second after a bad spell. A hand-over would then mend nothing,
@@ -183,12 +183,15 @@ void SlowServerDetector::receive(PeerId from, const pb::Slowness& slowness) {
   report.delay = std::chrono::milliseconds(slowness.delay_ms());
   report.saturated = slowness.saturated();
   report.heard_at = clock_.now();
-  if (report.delay >= settings_.slow_delay) report.suspect_until = report.heard_at + kSuspectFor;
+  if (report.delay < settings_.slow_delay) return;
+  report.worst_delay = std::max(worst_delay_of(from), report.delay);
+  report.suspect_until = report.heard_at + kSuspectFor;
 }
 
-bool SlowServerDetector::was_slow_lately(PeerId server) const {
+Duration SlowServerDetector::worst_delay_of(PeerId server) const {
   const auto report = others_.find(server);
-  return report != others_.end() && clock_.now() < report->second.suspect_until;
+  const bool is_suspect = report != others_.end() && clock_.now() < report->second.suspect_until;
+  return is_suspect ? report->second.worst_delay : Duration{};
 }
 
 // Uses half the margins of a hand-over, so that a server on the edge does not get its groups back.

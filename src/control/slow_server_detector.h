@@ -44,6 +44,7 @@ class SlowServerDetector {
     Duration delay{};
     bool saturated = false;
     Instant heard_at{};
+    Duration worst_delay{};
     Instant suspect_until{};
   };
 
@@ -57,7 +58,7 @@ class SlowServerDetector {
   bool is_still_waiting() const;
   Duration delay_of(PeerId server) const;
   const PeerReport* fresh_report_from(PeerId server) const;
-  bool was_slow_lately(PeerId server) const;
+  Duration worst_delay_of(PeerId server) const;
   void announce();
 
   const ControlSettings& settings_;
