@@ -131,7 +131,7 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [signal](signal.md) | The one measure of load, and the price of a process's time |
 | [openings](openings.md) | Where the time of an opening goes, and what shortens it |
 | [shared-leads](shared-leads.md) | A gathered leader that stays full gives half of its groups to an idle member |
-| [moving-heat](moving-heat.md) | An appended tail is told from a hot range, even behind a long backlog |
+| [moving-heat](moving-heat.md) | A tail that is too much for its home moves on, and why holding it still was taken out |
 | [a-lost-zone](a-lost-zone.md) | Where a lost zone's leaders and relays go, and how soon |
 | [cold-start](cold-start.md) | Where a cold start's time goes, relays that went on leading, and a crowd that was not counted |
 | [full-relays](full-relays.md) | A client leaves a full relay by itself, and never follows a move to a silent one |

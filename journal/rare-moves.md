@@ -38,7 +38,13 @@ Since [openings are dealt by room](openings.md#a-fleet-in-the-simulator) and cal
 Nearly all of those leave servers at loads of 0.8 to 0.9, where the rule of half the median's spare time begins. Such a server crosses that line by the noise of its samples, at any time.
 That was the guess, and it was at best incomplete. A line that rises once a load has been borne (462352b5) changed nothing: the same 7 seeds of 30 failed with and without it, so it was taken out.
 Three of four failing seeds that were traced had a hand-over for slowness. The story charges a server by pausing it, so a busy one looks starved, gives all its groups to its followers, and those must then shed keys.
-With the detector off, 3 seeds fail, again with and without the line. So the story should charge the server's clock instead; the last three are not explained.
+With the detector off, 3 seeds failed then, again with and without the line.
+
+**The fault was the detector's.** On later code 3 seeds of 30 failed, and a trace of each showed the same. The home of the hottest row fell behind for half a second, and a move relieved it.
+But the upper quartile of two seconds' waits stays high for 1.5 s more. So some 0.3 to 0.5 s after its relief it gave all its groups away. An heir then had two servers' work, and in two seeds fell behind and did the same.
+A server now hands over only if it has also waited in one of its last five ticks. With that alone, 26 seeds of 26 passed, 17 of them with no late move. The story is unchanged.
+A real server whose container has a quota of processor time is paused in the same way.
+
 The price is that one server may stay at 0.2 while most are at 0.7 and some at 0.8.
 
 ## Each change's gain

@@ -22,6 +22,8 @@ no call then takes 20 ms. It returns within 6 s of the disk's mending.
 - **A slow server handed a group to the member that was being drained,** which handed it back, for ever (seeds 104, 283 and 408). Heirs must be wanted members.
 - **The story of a crowd after a restart had passed by luck**: it failed for 16 of 30 seeds, with spares off too, when a group was returned to its wanted leader in the middle of the surge.
   A server that is using all its core now puts that off, for up to 32 s.
+- **On a crowded machine nobody was fit to take over.** Each peer had waited 20 ms at some time in every minute, so a disk that took 200 ms kept its groups for two minutes. An heir is now judged by the worst that it has lately reported, which must be a quarter of the leader's wait. So a group still cannot go round.
+- **A bad spell that had ended [still caused a hand-over](rare-moves.md#coming-to-rest),** and the followers of a saturated leader [took themselves for slow](shared-leads.md#what-the-stories-found).
 
 ## A slow network
 

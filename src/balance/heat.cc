@@ -20,10 +20,6 @@ float Heat::work_within(const KeyRange& range) const {
                             (range.low.empty() ? 0 : work_.below(range.low)));
 }
 
-const std::string& Heat::middle_of(const KeyRange& range) const {
-  return work_.key_at(work_.below(range.high) - work_within(range) / 2);
-}
-
 float Heat::work_crossing(const std::string& key) const {
   return key.empty() ? 0 : static_cast<float>(crossing_.below(successor_of(key)));
 }
@@ -38,11 +34,6 @@ double Heat::Sums::below(std::string_view high) const {
   const auto end = std::ranges::partition_point(
       entries_, [&](const Entry& entry) { return is_below(entry.key, high); });
   return end == entries_.begin() ? 0 : std::prev(end)->amount;
-}
-
-const std::string& Heat::Sums::key_at(double sum) const {
-  return std::ranges::lower_bound(entries_.begin(), entries_.end() - 1, sum, {}, &Entry::amount)
-      ->key;
 }
 
 KeyRange Heat::Sums::span_within(const KeyRange& range) const {

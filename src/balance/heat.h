@@ -22,8 +22,6 @@ class Heat {
   float work_within(const KeyRange& range) const;
   // The narrowest part of the range that has all of its work. Without any, the range itself.
   KeyRange span_within(const KeyRange& range) const { return work_.span_within(range); }
-  // The key that has half of the range's work on each side. The range must have some.
-  const std::string& middle_of(const KeyRange& range) const;
   // The work that a boundary at this key would add, for the scans that would cross it.
   float work_crossing(const std::string& key) const;
 
@@ -36,8 +34,6 @@ class Heat {
     // "" stands for the end of the key space.
     double below(std::string_view high) const;
     KeyRange span_within(const KeyRange& range) const;
-    // The first key at which the sum reaches that amount, or the last of all.
-    const std::string& key_at(double sum) const;
 
    private:
     struct Entry {

@@ -13,7 +13,6 @@
 #include <span>
 
 #include "balance/load_meter.h"
-#include "balance/moving_heat.h"
 #include "balance/rent_or_buy.h"
 #include "balance/surge.h"
 #include "home/home.h"
@@ -67,7 +66,6 @@ class LoadBalancer {
   const PeerId self_;
 
   balance::RentOrBuy rent_or_buy_{plan_settings_};
-  balance::MovingHeat moving_heat_;
   // Those of the last round.
   std::vector<KeyRange> hot_spans_;
   Instant quiet_until_{};
