@@ -47,12 +47,15 @@ def test_short_writes_with_long_results_fit_in_memory(new_fleet, flags, limit_mi
     steps = [roamtree.steps.get("key")] * 63
     answers = 0
 
+    # A group has room for about 750 such retry records, so a write that times out keeps its ID.
     def ask(stop):
         nonlocal answers
+        request_id = roamtree.new_request_id()
         while not stop.is_set():
             with contextlib.suppress(roamtree.Refused, roamtree.Unknown):
-                client.atomic(steps, make_request_id=True, timeout=3)
+                client.atomic(steps, request_id=request_id, timeout=3)
                 answers += 1
+                request_id = roamtree.new_request_id()
 
     def has_enough():
         assert max(map(anonymous_mib, fleet.servers)) <= limit_mib
