@@ -169,7 +169,7 @@ class Pager final : public tree::NodeSource {
   std::vector<NodeId> frozen_;
   std::vector<NodeId> freed_;
   std::vector<NodeId> frozen_freed_;
-  // The leaves that were taken out of the digest, oldest first. Some may be back, or freed.
+  // The leaves that are to return to the digest soon, oldest first. Some may be back, or freed.
   std::deque<NodeId> out_of_digest_;
   size_t dirty_bytes_ = 0;
   // The part of `dirty_bytes_` that the running checkpoint holds, including nodes changed again

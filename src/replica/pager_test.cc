@@ -180,6 +180,28 @@ TEST_F(PagerTest, TheDigestCoversChangesInPlaceWheneverItsChecksumsAreTaken) {
   EXPECT_NE(digest_after("two", false), digest_after("too", false));
 }
 
+// A checksum that is put off is taken at the checkpoint, however many leaves are dirty.
+TEST_F(PagerTest, ACheckpointHasTheDigestOfLeavesThatWereChangedOften) {
+  const auto digest_of = [&](uint64_t leaves, bool is_asked_often) {
+    Pager other{cache, store, {}, nullptr};
+    for (uint64_t id = 1; id <= leaves; ++id) {
+      other.commit({.written = {node_holding(NodeId{id}, "old")}});
+    }
+    for (const std::string_view value : {"one", "two", "six", "ten"}) {
+      for (uint64_t id = 1; id <= leaves; ++id) change_in_place(other, NodeId{id}, value);
+      if (is_asked_often) other.digest();
+      if (value != "two") continue;
+      other.freeze();
+      other.checkpointed();
+    }
+    other.freeze();
+    return other.digest();
+  };
+  for (const uint64_t leaves : {100, 10'000}) {
+    EXPECT_EQ(digest_of(leaves, false), digest_of(leaves, true));
+  }
+}
+
 TEST_F(PagerTest, AFrozenNodeStaysUntilItsCheckpointIsDone) {
   write(kA, "frozen");
   const store::Changes in_flight = pager.freeze();
