@@ -37,7 +37,10 @@ class Search {
   size_t rank() const { return rank_; }
   // Asks for the entry that the next step will read or, once done, for the one that was found.
   [[gnu::always_inline]] void prefetch() const {
-    __builtin_prefetch(entries_.start_of(rank_ + left_ / 2));
+    const char* entry = entries_.start_of(rank_ + left_ / 2);
+    __builtin_prefetch(entry);
+    // A quarter of the numbers that are compared end in the next cache line.
+    __builtin_prefetch(entry + sizeof(Number));
   }
   // For a search that runs alone: asks for both entries that the step after the next may read.
   [[gnu::always_inline]] void prefetch_either_next() const {
