@@ -65,7 +65,14 @@ def assert_waits(fleet, server, missing):
     # A restart can take less than a lease, and until that ends the third member may rightly answer.
     fleet.await_status(lambda status: not any(group["leader"] for group in status["groups"]))
     fleet("get", "a-seat", "--timeout", 3, expect=REFUSED)
-    fleet("insert", "a-seat", "mallory", "--timeout", 2, expect=REFUSED)
+
+    # A write is rightly unknown if one of its attempts met a link that broke, or if a refusal came late.
+    def is_refused():
+        outcome = fleet("insert", "a-seat", "mallory", "--timeout", 2, expect=None).returncode
+        assert outcome in (REFUSED, UNKNOWN)
+        return outcome == REFUSED
+
+    wait_until(is_refused)
     text = fleet("status", expect=None).stdout
     for words in ("NOT SERVING", sentence, "might be an old copy", f"Start {missing}."):
         assert words in text
