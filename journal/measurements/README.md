@@ -38,7 +38,7 @@
 | [attempts-to-break-quick-answers](attempts-to-break-quick-answers.md) | A review of witnesses, unlogged losers and repeated calls, and runs under faults |
 | [attempts-to-break-the-stream](attempts-to-break-the-stream.md) | A late feeder overwrote a standby, and is now fenced off |
 | [attempts-to-break-0.7.0](attempts-to-break-0.7.0.md) | Retiring, holes, takeovers, five replicas and time: one early end |
-| [outside-check-of-0.11.0](outside-check-of-0.11.0.md) | Twenty-one runs with page files, shared keys and batches; and what reading them found |
+| [outside-check-of-0.11.0](outside-check-of-0.11.0.md) | Runs with page files, shared keys, batches and wrong clocks; what reading found; and what the open losses take |
 | [guides-followed-for-0.11.0](guides-followed-for-0.11.0.md) | Purchases and Redis libraries under faults, from the manual alone |
 | [outside-check-of-0.10.0](outside-check-of-0.10.0.md) | Six runs with an upgrade from 0.8.0, and why the check can now exit with 0 |
 | [outside-check-of-flat-calls](outside-check-of-flat-calls.md) | A refused write could leave on a later link; eight runs of the new path |

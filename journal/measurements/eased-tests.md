@@ -37,3 +37,9 @@ Each was read by somebody who did not write it.
 | `test_a_damaged_store_is_rebuilt_in_the_room_that_it_had` | It waits for either warning of a full disk, and now also asserts that no snapshot has been installed yet. In 7 of 14 runs the server found room for an empty store at once, presumably in dead pages of its page files, and warned of the copy instead. It healed in all, and in 7 more with 128 KiB left on purpose | Changed by the second reader |
 | Two tests of batches in `ConversationTest` | Their pipelines begin with a write, since [no other batch writes](../pipelines-as-batches.md#a-batch-that-writes-begins-with-a-write). One had required `UNKNOWN` behind a first `REFUSED`, which broke W4 | Stricter |
 | `test_none_is_borne_far_below_the_steps` | Its cluster bears a twentieth of the first rate, and not half, which the search now finds | Accepted. The former case asserted the fault, and four new ones check the descent |
+| Three tests of full disks | Their ballast now takes the room that a server gives back. One asks that under half of the stores are converted, and not just that one is left | As strict, or stricter |
+| Keyv's test | Its workers ping after the gateway's restart, since Keyv repeats no command | Accepted. No assertion changed |
+| The tests' shared gateway | It waits for 120 s, as their commands do | Accepted. No fault is made on its cluster |
+| `test_a_scan_outlasts_pauses_of_its_link[within an answer]` | It compares the rows, with a long timeout. That nothing is asked twice is now checked with a manual clock | Accepted. That check is exact, where the count of bytes allowed 1.7 times |
+| `test_short_writes_with_long_results_fit_in_memory` | A write that times out keeps its request ID | Accepted. Each answer is still a write of its own |
+| `assert_waits`, in five tests of disks | An insert may be unknown before one is refused | Accepted. The guarantees allow either, and none may succeed |

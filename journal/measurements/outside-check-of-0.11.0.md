@@ -2,7 +2,7 @@
 
 **Result.** In 21 runs that passed, nothing was lost and no answer was wrong. Two others failed, both by a fault of the check.
 Fifteen of them were made by `all`, in four parts, with 15.5 million calls under 475 faults. Each part exited with 0: 90 promises held, and 20 were not exercised. The control and the falsified answers failed, as they must.
-**`all` was not run whole,** and the last five runs were of 80e43467. Since then the product has changed only in how `prepare` retries. The machine had a load of 20 to 77.
+The last five were of 80e43467. [Twelve more runs](#the-other-twelve-runs) found one fault, which is fixed. The machine had a load of 20 to 77.
 Somebody who wrote none of the page files, the purchases, the gateway or the changes to calls made the runs, and read those changes.
 
 | Run | Commit | Seed | Calls | Faults |
@@ -23,8 +23,6 @@ Somebody who wrote none of the page files, the purchases, the gateway or the cha
 | `conversion`, from 0.8.0 | 80e43467 | 193576 | 259,022 | 3 |
 | `twins` | 80e43467 | 742646 | 2,370,944 | 10 |
 
-Not run: `sleepers`, `lasting`, `resized`, `limits`, `single`, `five`, `three`, `clocks`, `lying-clocks`, `restores`, `no-daemon` and `large`. So no run had a wrong clock.
-
 The seven reproductions of slow disks, system limits, shared keys and a greedy client, P1 to P7, pass on 80e43467.
 
 Six single runs came earlier, at 3,000 calls a second. With page files alone (b03ee6f5): `damage` with full disks and failing syncs 61641, `cold` 912041, `rescue` 236162, the upgrade 553085 and `conversion` 889427. With forwarded flat calls: relays and `storm` 246267.
@@ -34,6 +32,28 @@ Six single runs came earlier, at 3,000 calls a second. With page files alone (b0
 The simulator passed 2,648 new seeds: 1,024 from 65300001 before the purchases, 600 from 65400001 on 47134cea, and 1,024 from 65600001 on f46d00db. Five kinds of run with rescues or old disks passed 32 seeds each, before the purchases. That is short of the 10,000 that were wanted.
 
 Falsifying the answers of `clean` took 14 minutes on the busy machine, since it is done one at a time.
+
+## The other twelve runs
+
+These came later, at a load of 110 to 310, with the first wrong clocks. Nothing was lost, and no answer was wrong. The simulator passed 1,024 more seeds, from 66000001, on 1087836a.
+
+| Run | Commit | Seed | Calls | Faults | Broken |
+|---|---|---|---|---|---|
+| `sleepers` | 1087836a | 107183 | 2,450,441 | 301 | **W4.** A write was in doubt behind a refused read. [That is fixed](../pipelines-as-batches.md#a-batch-that-writes-begins-with-a-write) |
+| `lasting` | 1087836a | 877583 | 2,863,193 | 13 | |
+| `clocks` | 1087836a | 862955 | 1,812,359 | 26 | |
+| `lying-clocks` | 1087836a | 458004 | 1,550,573 | 12 | |
+| `no-daemon` | 1087836a | 927148 | 1,442,137 | 13 | |
+| `restores` | 1087836a | 342402 | 389,475 | 1 | |
+| `large` | 1087836a | 728199 | 1,076,812 | 75 | **I2.** Four reads were refused after the last fault |
+| `resized` | ddc8f4cf | 443905 | 1,252,040 | 56 | |
+| `limits` | ddc8f4cf | 375827 | 1,372,592 | 9 | |
+| `single` | ddc8f4cf | 834022 | 3,675,681 | 34 | |
+| `five` | ddc8f4cf | 671780 | 837,955 | 11 | |
+| `three` | ddc8f4cf | 945178 | 2,021,933 | 58 | |
+
+The four reads of `large` waited behind a write that was refused after 4.3 s, at a gateway whose median was then 1 to 3 s. The manual says that both are refused then.
+The same traffic, with no faults and on ten idle cores, had a median of 6 ms at most at that gateway. So the crowded machine is the likely cause.
 
 ## The two failures
 
@@ -53,13 +73,29 @@ No way to lose or repeat a write was found in these:
 | Claims that pass full leaves | That replicas with other leaves in memory stop at the same place |
 | Held and forwarded flat calls | A witness's word for another group; a client that poses as a forwarder |
 | Flat writes that can be given up, windows, relays, takeovers | A refused write that can still leave |
-| The gateway's batches and transactions | The order of a batch whose step fails; a commit that is in doubt |
-
-The gateway's sequencer and its scripts were not read.
+| The gateway's batches and transactions | The order of a batch whose step fails; a commit that is in doubt. This reading missed [a refusal before a write in doubt](#the-other-twelve-runs) |
+| Its sequencer, queues and scripts | A cover that keeps an expiry time; peers that can undo each other; a conflict whose record lacks its expiry; a script that reaches a command with a request ID or bounds |
+| Hot keys that go first, and packed commit records | A retry in another order; a record that is read while the next is unpacked; an order that differs between replicas |
+| The lanes of a load, and the parts of a dump | One key in two lanes; parts that leave a gap |
 
 A story found what reading had missed: [a salvage replayed a failed write with its decision](../bugs/F3-a-salvage-replays-before-it-mends.md#a-failed-write-was-replayed-with-its-decision), and doubted keys that were right.
 
 ## The open losses
+
+Each has an expected failure and a line in the README. **Three can be reached by one ordinary fault,** and all of those need a write with no condition, through a gateway, that its client gives up.
+
+| ID | What it takes |
+|---|---|
+| D22 | One cut of the network, behind a TCP proxy |
+| D36 | One cut, with a packet lost as it ends, and no TLS |
+| D25 | One cut, on a key that four clients write at that moment |
+| T20 | No fault, but an upgrade from 0.8.0 that is under way, and a read within milliseconds of a hold's end. It is a wrong answer, and loses nothing |
+| T7 | A wrong clock, and `reset-time` |
+| F10, F48 | A start from snapshots, and a server that is down or returns with another disk |
+| F3, F9, F44, F55 | A rescue, from copies that are all damaged or after a shrink |
+
+A fix has been built for each of the first three, and each broke plain use: see [D22](../bugs/D22-a-pipeline-behind-a-proxy.md#the-refusal-was-tried), [D25](../bugs/D25-a-running-write-overtakes-a-sale.md#reads-and-an-attempt-at-the-rest) and [D36](../bugs/D36-a-close-that-is-lost-again.md). No other was tried.
+The expected failures that sometimes pass all turn on timing, so they stay as they are.
 
 [One rest of F55](../bugs/F55-leaves-without-their-record.md#a-rescue-that-is-cut-short) is fixed. F10, F3, F9, F44, F48, T7, T20 and the other rests of F55 were read again, and no new fix was built.
 
