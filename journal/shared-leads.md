@@ -1,7 +1,7 @@
 # A full leader shares its groups
 
-**Decision.** A gathered leader that has been 88% busy for a second or two, and is 5 points fuller than the median relay, [gives half of its groups](../src/balance/shared_leads.h) to a member that is no relay and is under 50% busy.
-They are gathered again once each of two leaders is under half as busy as that. The planner decides, and the hand-over waits for nothing. No fleet has run this.
+**Decision.** A gathered leader that has been 88% busy for a second or two, while the median relay is under 85%, [gives half of its groups](../src/balance/shared_leads.h) to a member that is no relay and is under 50% busy.
+They are gathered again once each of two leaders is under half as busy as that. The planner helps one leader in 0.4 s, the fullest first, and the hand-over waits for nothing.
 
 ## The problem
 
@@ -15,7 +15,7 @@ Under `uniform` at 2.5M, one was full with its cold keys alone, and 73,000 calls
 | Spread all leaders | On the fleet it cured `uniform`: 2 calls failed. At 9M it doubled the links, filled the relays to 90%, and was worse |
 | A leader hands groups over by itself | It would be a second sooner. But it does not know how full the relays are, and the groups would be handed back to the directory's choice. Not built |
 | One group at a time | A helper costs the same links for one group as for six. Not built |
-| **The planner gives half, while the relays have more room than the leader** | Relays fill as leaders are added, which ends the sharing by itself |
+| **The planner gives half, while the relays have room** | Relays fill as leaders are added, which ends the sharing by itself |
 
 ## Measured
 
@@ -30,6 +30,26 @@ No simulated server counts as saturated, so each hand-over there waited 2 s or m
 - **A saturated leader never handed over.** Its followers hear only from it, so they took its queue for a slow network of their own, and declared themselves too slow to lead. A round trip to a saturated peer no longer counts.
 - **The groups were gathered and shared again every 7 s,** with a call of 1 s each time. Gathering added up estimated costs of calls, which leave out whatever is not timed. It now uses only the measured share of busy time.
   That counts the cost of leading twice, so a set stays shared for longer than it needs to.
+
+## On a fleet
+
+Commit 2c6346d8 ran on 100 machines. It shared any number of sets at once, if their leaders were 5 points fuller than the median relay. Each row is one run, in this order, and the counts are of a sample of 10 s.
+
+| Traffic | Sharing | Failed | Leaders | Relays | Median leader and relay, busy | Changes of leader a second |
+|---|---|---|---|---|---|---|
+| `onsale` 7.5M, after 6M | On | 0 | 59 | 25 | 74%, 83% | 8 |
+| 9M | On | 7,152 | 61 | 30 | 80%, 86% | 5 |
+| `uniform` 2.5M | On | 1,102 | 65 | 21 | 69%, 69% | 9 |
+| `uniform` 2.5M | Off | 370,312 | 44 | 21 | 83%, 59% | 5 |
+| `onsale` 7.5M | Off | 38 | 42 | 21 | 85%, 79% | 2 |
+| 9M | Off | 1.0M | 42 | 25 | 89%, 81% | 4 |
+| 9M | On again | **24.7M** | 76 | 30 | 76%, 87% | 50 |
+| 9M, with other priorities of processes | On | **12.9M** | 76 | 30 | 79%, 88% | 33 |
+| 7.5M, the same | On | **17.2M** | 75 | 30 | 74%, 89% | 40 |
+
+The hosts took about as much in all of them. No logs were kept, so the cause of the last three is inferred. New clients met leaders that were all gathered and all full, and every set was shared in the same moment, before the relays' figures could object.
+The hand-overs' backlogs made leaders fuller than any relay, and so earned them second helpers. That came close to spreading all leaders, which had failed at 9M before.
+Hence the pace, and a fixed limit for the relays.
 
 ## What is left
 

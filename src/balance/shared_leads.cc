@@ -2,10 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <ranges>
 #include <utility>
-
-#include "balance/layout.h"
 
 namespace roamtree::balance {
 namespace {
@@ -17,8 +16,10 @@ constexpr Duration kLeadWatch = 3s;
 // A leader gets help from the first share of its time, and from a member that is below the second.
 constexpr float kBusyToBeHelped = 0.88F;
 constexpr float kBusyToHelp = 0.5F;
-// Each further leader costs every relay a link, so it must be this much fuller than the median one.
-constexpr float kFullerThanRelays = 0.05F;
+// Each further leader costs every relay a link, so none is added while the median one is this busy.
+constexpr float kBusyOfFullRelay = 0.85F;
+// Leaders are added no faster than this, so that the relays show what the last ones have cost.
+constexpr Duration kBetweenHelpers = 400ms;
 
 bool relays_in(const pb::Topology& topology, PeerId server) {
   return std::ranges::count(topology.relays(), raw(server)) != 0;
@@ -47,25 +48,23 @@ std::set<GroupId> SharedLeads::share(pb::Directory& directory, MayChange may_cha
     for (auto& [server, watched] : watched_) watched.since = now_;
     return {};
   }
-  absl::btree_map<Members, Leads> sets;
+  Sets sets;
   for (pb::Directory::Group& group : *directory.mutable_groups()) {
     if (GroupId{group.id()} == kTopGroup || !may_change(group)) continue;
     Members members = members_of(group);
     std::ranges::sort(members);
     sets[members][PeerId{group.members(0)}].push_back(&group);
   }
-  const float least_busy = least_busy_to_help(topology);
   const auto must_leave = [&](PeerId leader) {
     return relays_in(topology, leader) || !watched_.contains(leader) ||
            figures_of(leader).stolen >= kStarvedShare;
   };
+  absl::erase_if(sets, [&](const auto& set) {
+    return std::ranges::any_of(set.second | std::views::keys, must_leave);
+  });
+  if (now_ >= may_help_at_ && !are_relays_full(topology)) help_the_fullest(sets, topology);
   std::set<GroupId> held;
-  for (auto& [members, leads] : sets) {
-    if (std::ranges::any_of(leads | std::views::keys, must_leave)) continue;
-    for (const PeerId member : members) {
-      if (leads.contains(member) && is_known(member) && figures_of(member).busy >= least_busy)
-        help(member, leads, topology);
-    }
+  for (const auto& [members, leads] : sets) {
     if (leads.size() == 1 || would_fit_on_one(leads)) continue;
     for (const auto& [leader, groups] : leads) {
       for (const pb::Directory::Group* group : groups) held.insert(GroupId{group->id()});
@@ -79,23 +78,39 @@ bool SharedLeads::is_known(PeerId server) const {
   return watched != watched_.end() && now_ - watched->second.since >= kLeadWatch;
 }
 
-float SharedLeads::least_busy_to_help(const pb::Topology& topology) const {
+bool SharedLeads::are_relays_full(const pb::Topology& topology) const {
   std::vector<float> relays;
   for (const uint64_t relay : topology.relays()) {
     if (watched_.contains(PeerId{relay})) relays.push_back(figures_of(PeerId{relay}).busy);
   }
   std::ranges::sort(relays);
-  const float usual = relays.empty() ? 0 : relays[relays.size() / 2];
-  return std::max(kBusyToBeHelped, usual + kFullerThanRelays);
+  return !relays.empty() && relays[relays.size() / 2] >= kBusyOfFullRelay;
 }
 
-void SharedLeads::help(PeerId leader, Leads& leads, const pb::Topology& topology) {
+void SharedLeads::help_the_fullest(Sets& sets, const pb::Topology& topology) {
+  std::vector<std::pair<PeerId, Leads*>> full;
+  for (auto& [members, leads] : sets) {
+    for (const auto& [leader, groups] : leads) {
+      if (groups.size() > 1 && is_known(leader) && figures_of(leader).busy >= kBusyToBeHelped)
+        full.emplace_back(leader, &leads);
+    }
+  }
+  std::ranges::stable_sort(full, std::greater(),
+                           [&](const auto& entry) { return figures_of(entry.first).busy; });
+  for (const auto& [leader, leads] : full) {
+    if (!help(leader, *leads, topology)) continue;
+    may_help_at_ = now_ + kBetweenHelpers;
+    return;
+  }
+}
+
+bool SharedLeads::help(PeerId leader, Leads& leads, const pb::Topology& topology) {
   Members idle = members_of(*leads[leader].front());
   std::erase_if(idle, [&](PeerId member) {
     return leads.contains(member) || relays_in(topology, member) || !is_known(member) ||
            figures_of(member).busy > kBusyToHelp || figures_of(member).stolen >= kStarvedShare;
   });
-  if (idle.empty()) return;
+  if (idle.empty()) return false;
   const PeerId helper = std::ranges::min(
       idle, {}, [&](PeerId member) { return figures_of(member).busy + figures_of(member).stolen; });
   for (size_t left = leads[leader].size() / 2; left > 0; left--) {
@@ -105,8 +120,9 @@ void SharedLeads::help(PeerId leader, Leads& leads, const pb::Topology& topology
     auto& members = *group->mutable_members();
     const auto place = std::ranges::find(members, raw(helper));
     std::rotate(members.begin(), place, std::next(place));
-    watched_.at(leader).since = watched_.at(helper).since = now_;
   }
+  watched_.at(leader).since = watched_.at(helper).since = now_;
+  return true;
 }
 
 // Any of them may be the one, and a slow machine would need as long for each share as for its own.

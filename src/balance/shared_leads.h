@@ -2,8 +2,8 @@
 //
 // Gathering (balance/leaders.h) saves links, but leaves one core with all the calls of a replica
 // set. Hot keys can be moved away. Cold ones cannot, and may fill a slow machine by themselves.
-// Spreading all leaders would cure that, and fill the relays with packets. So only a leader that is
-// fuller than the relays gets help, and it takes its groups back once it could bear them with ease.
+// Spreading all leaders would cure that, and fill the relays with packets. So leaders get help one
+// at a time, while the relays have room, and take their groups back once they could bear them all.
 //
 // A set is *shared* while the directory names several leaders for it. So a new planner needs only
 // to watch for a while, and meanwhile changes nothing. See journal/shared-leads.md.
@@ -14,6 +14,7 @@
 #include <set>
 #include <vector>
 
+#include "balance/layout.h"
 #include "balance/leaders.h"
 #include "base/clock.h"
 
@@ -43,15 +44,19 @@ class SharedLeads {
   };
   // The groups of one replica set, by the member that is to lead them.
   using Leads = absl::btree_map<PeerId, std::vector<pb::Directory::Group*>>;
+  using Sets = absl::btree_map<Members, Leads>;
 
   bool is_known(PeerId server) const;
   const LeadFigures& figures_of(PeerId server) const { return watched_.at(server).figures; }
-  float least_busy_to_help(const pb::Topology& topology) const;
-  void help(PeerId leader, Leads& leads, const pb::Topology& topology);
+  bool are_relays_full(const pb::Topology& topology) const;
+  void help_the_fullest(Sets& sets, const pb::Topology& topology);
+  // Returns false if the set has no idle member.
+  bool help(PeerId leader, Leads& leads, const pb::Topology& topology);
   bool would_fit_on_one(const Leads& leads) const;
 
   absl::btree_map<PeerId, Watched> watched_;
   Instant now_{};
+  Instant may_help_at_{};
   // In the last call of `share`. A new planner takes the leaders as it finds them.
   bool was_gathered_ = true;
 };

@@ -71,9 +71,9 @@ TEST_F(SharedLeadsTest, AnOpeningIsNoReason) {
   EXPECT_EQ(run_for(900ms, 3), 0);
 }
 
-TEST_F(SharedLeadsTest, NothingIsSharedWhileTheRelaysAreAsFull) {
+TEST_F(SharedLeadsTest, NothingIsSharedWhileTheRelaysAreFull) {
   relay_busy = 0.9F;
-  EXPECT_EQ(run_for(10s, 0.6F), 0);
+  EXPECT_EQ(run_for(10s, 0.7F), 0);
 }
 
 TEST_F(SharedLeadsTest, AStarvedMemberLosesItsShareAndGetsNoOther) {
@@ -93,6 +93,35 @@ TEST_F(SharedLeadsTest, ANewPlannerKeepsASetShared) {
 TEST_F(SharedLeadsTest, LeadersThatAnOperatorHasGatheredStaySo) {
   directory.mutable_topology()->mutable_setting()->set_gather_leaders(true);
   EXPECT_EQ(run_for(10s, 0.7F), 0);
+}
+
+TEST(ManyFullLeaders, AreHelpedOneAtATimeAndTheFullestFirst) {
+  pb::Directory directory = found_cluster(1, make_servers(12), 4);
+  directory.mutable_topology()->set_gather_leaders(true);
+  const auto any = [](const auto&) { return true; };
+  choose_leaders(directory, any);
+  absl::btree_map<PeerId, LeadFigures> figures;
+  std::vector<PeerId> leaders;
+  for (const auto& [server, leads] : Shares(directory).leads) {
+    if (leads > 1) leaders.push_back(server);
+  }
+  for (const pb::Directory::Server& server : directory.servers())
+    figures[server_id(server.address())] = {};
+  ASSERT_EQ(leaders.size(), 4);
+  float busy = 0.9F;
+  for (const PeerId leader : leaders) figures[leader].busy = busy += 0.02F;
+
+  SharedLeads shared_leads;
+  Instant now{1h};
+  shared_leads.note(figures, now);
+  now += 5s;
+  for (size_t helped = 1; helped <= leaders.size(); helped++) {
+    for (int report = 0; report < 2; report++, now += 240ms) {
+      shared_leads.note(figures, now);
+      EXPECT_EQ(shared_leads.share(directory, any).size(), 12 * helped);
+    }
+    EXPECT_EQ(Shares(directory).leads.at(leaders[leaders.size() - helped]), 6);
+  }
 }
 
 }  // namespace
