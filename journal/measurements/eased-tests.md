@@ -41,5 +41,5 @@ Each was read by somebody who did not write it.
 | Keyv's test | Its workers ping after the gateway's restart, since Keyv repeats no command | Accepted. No assertion changed |
 | The tests' shared gateway | It waits for 120 s, as their commands do | Accepted. No fault is made on its cluster |
 | `test_a_scan_outlasts_pauses_of_its_link[within an answer]` | It compares the rows, with a long timeout. That nothing is asked twice is now checked with a manual clock | Accepted. That check is exact, where the count of bytes allowed 1.7 times |
-| `test_short_writes_with_long_results_fit_in_memory` | A write that times out keeps its request ID | Accepted. Each answer is still a write of its own |
+| `test_short_writes_with_long_results_fit_in_memory` | A write that times out keeps its request ID, and its repeat has twice the time | Accepted. Each answer is still a write of its own |
 | `assert_waits`, in five tests of disks | An insert may be unknown before one is refused | Accepted. The guarantees allow either, and none may succeed |

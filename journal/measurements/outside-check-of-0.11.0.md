@@ -55,6 +55,9 @@ These came later, at a load of 110 to 310, with the first wrong clocks. Nothing 
 The four reads of `large` waited behind a write that was refused after 4.3 s, at a gateway whose median was then 1 to 3 s. The manual says that both are refused then.
 The same traffic, with no faults and on ten idle cores, had a median of 6 ms at most at that gateway. So the crowded machine is the likely cause.
 
+Two more runs shared half a minute in which 200 to 650 threads were runnable on 22 cores, and a server took 3.8 s to start. An upgrade from 0.8.0 (720933) stalled keys for up to 22 s, and broke O3 and G50. Interrupted restores with a standby (644294) broke G50 once.
+No answer was wrong. On ten idle cores the same upgrade passed, and that step's longest stall was 0.03 s.
+
 ## The two failures
 
 | Run | What broke | Who was wrong |
