@@ -29,6 +29,10 @@ A salvage cannot tell which keys an `insert-any` chose if one of them is lost, s
 
 ## A prepare that said no on a healthy cluster
 
-One test's `prepare` exited with 1, three seconds after its cluster was made. That did not recur in 150 runs, though a few of those waited a whole second for one piece. Why the piece stayed is not known.
+One test's `prepare` exited with 1, three seconds after its cluster was made. That did not recur in 150 runs, though a few of those waited a whole second for one piece.
 The passes that were to outlast such a moment did nothing if only one piece was stuck: its home remembered for two seconds that it had given up, and the passes followed each other at once. Two declined moves also used a try up within milliseconds.
 Each pass now gets a fresh second, with a move every 100 ms, and there are five. `APreparedPieceIsTriedAfreshInEachPass` fails without that.
+
+A trace of every move in 217 later runs, on a machine with a load of 60 to 200, shows the likely cause. The test's rows had just been loaded, so the balancer was still spreading them. In three runs it had just moved a piece out of the very group to which the prepare then offered it.
+That group keeps its sealed branch until it has logged the end of its move, and until then refuses the offer. It has agreed first, since it does not know the keys when it is asked. Two such refusals used up the old try. All three pieces went at their second offer, and none stayed in any run.
+No move was declined or given up. The failed run itself has no such trace, so this is not proved of it.

@@ -117,5 +117,7 @@ def test_keyv_stores_finds_and_deletes_several_keys(new_shop):
     assert shop.do("store", times=5, killing_home_of="keyv::keyv:shared") == [1] * 5 * WORKERS
     assert shop.do("find") == [7] * WORKERS
     shop.restart_a_gateway()
+    # Keyv does not repeat a command that it sent before it had noticed the broken connection.
+    shop.do("reconnect")
     assert shop.do("forget") == [1] * WORKERS
     assert shop.do("find") == [1] * WORKERS

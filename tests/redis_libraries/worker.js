@@ -29,6 +29,7 @@ const actions = {
   'mutex unlock': () => mutex.release().then(() => true),
   store: () => keyv.setMany([...own, 'shared'].map((key) => ({key, value: 12, ttl: 3600000}))).then(() => true),
   find: async () => count(await keyv.hasMany([...own, 'shared'])) + count(await keyv.getMany(own)),
+  reconnect: async () => (await keyv.store.getClient()).ping().then(() => true, actions.reconnect),
   forget: () => keyv.deleteMany(own),
   hit: () => limiter.consume('alice').then(() => true, (no) => no instanceof Error && Promise.reject(no)),
   hits: async () => (await limiter.get('alice')).consumedPoints,
