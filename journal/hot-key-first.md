@@ -3,7 +3,7 @@
 **Decision.** A client whose write has queued for a key behind other groups sends the steps on that key first from then on, so that the key's home decides and nobody takes turns.
 The time that a home spends on other groups' parts counts as its writes' cost, so the plan no longer hands the key from server to server. Pins, commit records and steps are cheaper to keep and to read.
 No message, log entry or step of the protocol is new, so [the model](../tools/model/contention.h) stands as it was: it already lets any key decide.
-A counter now serves about the same wherever it stands, unless the write has a request ID. **It still bears half of the 50,000 a second that is wanted,** and plain payments gain about a tenth.
+A counter now serves about the same wherever it stands, unless the write has a request ID. **It serves about 31,000 a second in overload, where 50,000 borne is wanted.** Plain payments and `checkout` show no change beyond their noise.
 
 ## What limited each
 
@@ -32,8 +32,26 @@ So every other server seemed to have room for the key. The others then spread an
 
 ## Measurements
 
+### Twelve servers
+
+The servers shared 16 cores of a machine that ran nothing else, and 14 clients had the other 14. There were real disks, no added delay and 2 million keys. Each build had its own client and a new cluster, and the builds took turns three times.
+Each figure is what 5 s served after 2 s of warm-up, with a timeout of 1 s, in the order of the rows. So each run follows an overload. **Calls failed in every run,** and no answer was wrong.
+
+| Thousands a second | 0.8.0 | Before | Only with coordination counted as a write's cost | After |
+|---|---|---|---|---|
+| `checkout`, 900,000 offered | 126, 357, 173 | 434, 524, 479 | 439, 496, 507 | 495, 480, 507 |
+| `payments --counter`, 50,000 offered | 18, 26, 23 | 25, 24, 25 | 24, 26, 34 | 36, 31, 31 |
+| The same with `--counter-last`, 30,000 offered | | 5.9, 4.8, 5.7 | 6.1, 5.8, 9.9 | 30, 29, 28 |
+| `payments`, 200,000 offered | 75, 103, 88 | 87, 100, 119 | 101, 110, 149 | 162, 113, 108 |
+
+- **`checkout` is no worse.** Its two bad runs below had clients on two cores, and did not recur.
+- **A wrong guess: that counting coordination accounts for the gain of a counter that comes first.** Alone it gained in one run of three, and left the moves at 200 to 246, against 180 to 268. With the cheaper writes they were 87 to 134.
+- **Before, a counter that came last served far less than [it once had](contended-purchases.md#measurements).** These runs are longer and follow a deeper overload. A write with a request ID still goes that way, and was not measured.
+
+### Eight servers
+
 Eight servers on a core each, the clients on two more, real disks and 4 million keys. Each figure is what 3 s served, with a timeout of 1 s, on one cluster and in this order. The machine's other cores were full, and runs differ by a quarter.
-The builds before and after took turns, but the third run after, and the only one of 0.8.0, came later and at a lower load. No answer was wrong. **Twelve servers were not measured.**
+The builds before and after took turns, but the third run after, and the only one of 0.8.0, came later and at a lower load. No answer was wrong.
 
 | A second | 0.8.0 | Before | After |
 |---|---|---|---|
@@ -44,12 +62,12 @@ The builds before and after took turns, but the third run after, and the only on
 | `buy --counter`, 1,000 buyers | 13,800 | 26,700, 20,800, 18,100 | 28,200, 18,000, 31,100 |
 | `checkout`, 600,000 offered, on a new cluster for the first figure | | 135,000, 103,000 | 100,000, 57,000 |
 
-**`checkout` was worse in both runs, and that is not explained.** No server was over 80% busy, so the clients' two cores were probably the limit. With 150,000 offered both builds served all, at 40 and 43 µs each, and medians of 11 and 24 ms.
+`checkout` was worse in both runs. No server was over 80% busy, so the clients' two cores were probably the limit. With 150,000 offered both builds served all, at 40 and 43 µs each, and medians of 11 and 24 ms.
 
 | Change | Its own gain |
 |---|---|
 | The client puts the hot key first | With new servers and a counter last at 20,000, the old client had a median of 230 ms and 123 failures, and the new one 6 ms and none, in one run each. At 25,000 the old client also served all, at 159 ms. So it is shown to gain time, but not rate |
-| Coordination counts as a write's cost | It was not built alone. One server now stays full in nearly every run, where none was before, and that accounts for the gain of a counter that comes first |
+| Coordination counts as a write's cost | One server now stays full in nearly every run, where none was before. The table above has its own rates |
 | Reused pins, serialized commit records, inline steps, guessed places in a leaf, sharing once more | Not timed apart. Together, a plain payment in overload took 99, 110 and 88 µs against 102, 120 and 113 |
 | A claim guesses that it will find a run, and goes to the next leaf by its link | The search fell from 22% of its server to 11%, in one profile each. No gain in rate is shown |
 
