@@ -96,6 +96,7 @@ class Cluster {
   // Has the planner name this many relays, and leave the leaders where they are.
   [[nodiscard]] std::string fix_relays(uint32_t count, std::optional<Duration> gap = {});
   [[nodiscard]] std::string set_replicas(int replicas);
+  admin::AdminResult administer(SimulatedAdmin::Request request);
   admin::ClusterStatus status();
   // Until every group has a leader and all its replicas healthy, and no outage has another cause
   // than those excused.
@@ -153,7 +154,6 @@ class Cluster {
  private:
   void look_at(SimulatedServer& server);
   Instant when_a_skip_now_is_known() const;
-  admin::AdminResult administer(SimulatedAdmin::Request request);
 
   const ClusterSettings settings_;
   World world_;
