@@ -47,15 +47,19 @@ def test_short_writes_with_long_results_fit_in_memory(new_fleet, flags, limit_mi
     steps = [roamtree.steps.get("key")] * 63
     answers = 0
 
-    # A group has room for about 750 such retry records, so a write that times out keeps its ID.
+    # A group has room for about 750 such retry records, so a write that times out is sent again
+    # under the same ID. It then has more time, since a crowded machine may answer none in 3 s.
     def ask(stop):
         nonlocal answers
-        request_id = roamtree.new_request_id()
+        request_id, timeout = roamtree.new_request_id(), 3
         while not stop.is_set():
-            with contextlib.suppress(roamtree.Refused, roamtree.Unknown):
-                client.atomic(steps, request_id=request_id, timeout=3)
+            try:
+                client.atomic(steps, request_id=request_id, timeout=timeout)
+            except (roamtree.Refused, roamtree.Unknown):
+                timeout = min(2 * timeout, TIMEOUT_S)
+            else:
                 answers += 1
-                request_id = roamtree.new_request_id()
+                request_id, timeout = roamtree.new_request_id(), 3
 
     def has_enough():
         assert max(map(anonymous_mib, fleet.servers)) <= limit_mib
