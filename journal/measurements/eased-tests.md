@@ -43,3 +43,4 @@ Each was read by somebody who did not write it.
 | `test_a_scan_outlasts_pauses_of_its_link[within an answer]` | It compares the rows, with a long timeout. That nothing is asked twice is now checked with a manual clock | Accepted. That check is exact, where the count of bytes allowed 1.7 times |
 | `test_short_writes_with_long_results_fit_in_memory` | A write that times out keeps its request ID, and its repeat has twice the time | Accepted. Each answer is still a write of its own |
 | `assert_waits`, in five tests of disks | An insert may be unknown before one is refused | Accepted. The guarantees allow either, and none may succeed |
+| `BusyServers.LeaveAnAppendedTailAlone…` | Deleted with the guard that it asserted. Its successor allows no move at 0.8 of a home's means, and every call must succeed beyond them | Accepted |
