@@ -66,6 +66,9 @@ The simulated fleet had 30 servers and 20 clients, with 2 µs for a read and 3.5
 
 In the story `MoveAnAppendedTailOnlyOnceItHasOutgrownItsHome`, at 1.2 homes' work for 2 s, the p99 was 526 to 930 ms with the guard over four seeds, and 513 to 752 without it over eight.
 
+Six real servers and four clients on ten cores, beside other work, alternated twice. At 500,000 the median write took 38 and 84 ms with the guard, and 25 and 53 without; its p99 was 88 and 434 against 133 and 230.
+At 750,000 both failed calls: 177,000 and 985,000 with it, and 966,000 and 564,000 without. On a later fleet, with the guard, the tail's home was 92% busy at 300,000, and the median write took 110 ms.
+
 ## What is left
 
 - Stripes ahead of the tail would take a move every 20 ms. Each would last less than a client needs to learn its route, so nearly all calls would still pass the first home.
