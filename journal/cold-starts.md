@@ -12,10 +12,10 @@ A warm-up there has new clients, the whole rate at once, and four cold events wi
 
 | Failed | Where and when | How |
 |---|---|---|
-| 8,343 at 7.5M | At five machines, all in the 2.5 s after the warm-up | Refused as overloaded. At the two machines that were read in full, within 0.63 s of a timeout of 4 s |
+| 8,343 at 7.5M | At five machines, all in the 3 s after the warm-up | Refused as overloaded. At the two machines that were read in full, within 0.63 s of a timeout of 4 s |
 | 459,977 in its warm-up | 455,230 at five machines, of which three lost under 0.1 cores to their hosts | The examples are refusals and timeouts |
 | 85,370 beside a paused leader | At one machine that lost 2.4 cores, at about one client's rate, for 8 s. Its calls ended up to 12.6 s after they were due | The benchmark itself was behind |
-| The other 4,835 of that run | At ten machines. At the two that were read in full, in the 1.5 s after the warm-up | Refused as overloaded, within 0.5 s |
+| The other 4,835 of that run | At ten machines, all in the 3 s after the warm-up | Refused as overloaded. At two machines, within 0.5 s |
 | 502,973 in its warm-up | 471,632 at five machines that lost 1.0 to 2.4 cores | Refusals and timeouts |
 | 26,713 in the next warm-up | All at the machine that had failed 85,370, which now lost 2.6 cores | The same, and the benchmark was behind |
 
@@ -52,4 +52,4 @@ Three cruder rules had three runs each at 260,000, on another cluster, whose fir
 | That, and a surge serves its oldest call first | 0; 237; 0 |
 | Old calls make an overload only in their own window | 363; 0; 0 |
 
-None was kept. With short timeouts, each would let a lasting overload refuse slowly, or begin anew after every move.
+None was kept. By argument, with short timeouts each would let a lasting overload refuse slowly, or begin anew after every move.
