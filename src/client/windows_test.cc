@@ -316,19 +316,33 @@ TEST_F(WindowsTest, AFewOldCallsGetNoneRefusedInAQueueThatIsServedInTime) {
   EXPECT_EQ(refused, 0);
 }
 
-TEST_F(WindowsTest, AStuckRangeGetsNoCallRefusedWhereOthersWaitBriefly) {
-  timeout = 4s;
-  offer(8, 200ms);
-  Windows::Window& stuck = windows.window_of({GroupId{2}});
-  stuck.out = 100;
-  int stuck_calls = 0;
-  for (; stuck_calls < 500; stuck_calls++) {
-    windows.answered(stuck, now, /*marked=*/true, now);
-    try_enter(stuck.key, {.serial = next_serial++, .timeout = timeout}, /*is_new=*/true);
-    offer(4, kRoundTrip);
+// One call in five is for a range that serves none. The others meet a backlog that does not grow.
+class OneStuckRange : public WindowsTest {
+ protected:
+  void offer_after_a_burst_of(Duration burst) {
+    timeout = 4s;
+    offer(8, burst);
+    stuck.out = 100;
+    for (int round = 0; round < kStuckCalls; round++) {
+      windows.answered(stuck, now, /*marked=*/true, now);
+      try_enter(stuck.key, {.serial = next_serial++, .timeout = timeout}, /*is_new=*/true);
+      offer(4, kRoundTrip);
+    }
   }
+
+  static constexpr int kStuckCalls = 800;
+  Windows::Window& stuck = windows.window_of({GroupId{2}});
+};
+
+TEST_F(OneStuckRange, GetsNoCallRefusedWhereOthersWaitBriefly) {
+  offer_after_a_burst_of(200ms);
   EXPECT_LT(stuck.queue.size(), 10);
-  EXPECT_EQ(refused + stuck.queue.size(), stuck_calls);
+  EXPECT_EQ(refused + stuck.queue.size(), kStuckCalls);
+}
+
+TEST_F(OneStuckRange, DoesNotHideAnOverloadWhoseOtherBacklogsAreLong) {
+  offer_after_a_burst_of(1s);
+  EXPECT_LT(queued(), 100);
 }
 
 TEST_F(WindowsTest, AnOverloadOfShortTimeoutsThatMovesIsRefusedAtOnce) {
