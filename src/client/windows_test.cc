@@ -330,7 +330,7 @@ class OneStuckRange : public WindowsTest {
     }
   }
 
-  static constexpr int kStuckCalls = 800;
+  static constexpr int kStuckCalls = 1600;
   Windows::Window& stuck = windows.window_of({GroupId{2}});
 };
 
