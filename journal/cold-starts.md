@@ -1,9 +1,9 @@
 # A few old calls are no overload
 
 **Decision.** A [window](../src/client/windows.h) whose oldest call has used three quarters of its timeout is overloaded only if its queue would also take that long to serve.
-Other windows refuse early only if such windows meet a third of the client's calls, or after three seconds of growing queues, as before.
-In cold starts near the capacity of slowed servers, six runs failed 2,000 to 259,000 calls, where six with the old rule failed 259,000 to 890,000.
-The calls that are no longer refused wait, so the queues last longer. The first seconds of a cold start still fail calls that reach their timeouts.
+Other windows refuse early only if such windows meet a third of the client's calls, or after three seconds of growing queues, towards which queues that stand beside refusals count a quarter.
+In nine cold starts near the capacity of slowed servers, clients with this rule failed 80,000 calls, and clients with the old one, running beside them, 569,000.
+The calls that are no longer refused wait, so the queues last longer, and a lasting overload may take some seconds more to be refused everywhere. The first seconds of a cold start still fail calls that reach their timeouts.
 
 ## What failed on the fleet
 
@@ -30,9 +30,9 @@ The slowest calls of an opening were too few to be traced.
 One of them had 5,100 calls queued and was making 13,000 a second, so its queues held 0.4 s of work. But a surge serves the newest call first, and the old ones then follow their keys from one narrow window to the next.
 Since a third of its calls were waiting over 40 ms, the overload counted as broad, and every window refused all that had waited so long. Those refusals kept the overload alive for two to four seconds more.
 
-## The gain
+## The first rule
 
-One cluster, with the clients in the order old, new, new, old. Each run has its own hot keys. These are the failed calls of a warm-up of 5 s and the next 3 s, in thousands. The machine's other cores were crowded.
+It had the two conditions, and did not count standing queues. One cluster, with the clients in the order old, new, new, old. Each run has its own hot keys. These are the failed calls of a warm-up of 5 s and the next 3 s, in thousands. The machine's other cores were crowded.
 
 | Offered | Old | New | Median after the warm-up, old; new (ms) |
 |---|---|---|---|
@@ -53,3 +53,20 @@ Three cruder rules had three runs each at 260,000, on another cluster, whose fir
 | Old calls make an overload only in their own window | 363; 0; 0 |
 
 None was kept. By argument, with short timeouts each would let a lasting overload refuse slowly, or begin anew after every move.
+
+On the third fleet, with this rule among many other changes, the warm-ups at 6M and 7.5M failed no call. One at 9M failed 5,091, and 7,152 more in the next five seconds.
+
+## What it cost a lasting overload
+
+The same servers were offered 600,000 or 700,000 for 15 s, and served 300,000 to 450,000. With the first rule, the refusals in a few windows stopped the growth of the whole, so the overload never became broad.
+From its eighth second about 200,000 calls were in flight, where the old rule had 100,000 in two runs of three. **Neither rule refused within 200 ms there:** the slowest refusal of a second took 0.7 to 5 s, with clients that were short of cores.
+
+Counting standing queues in full cured that (80,000 and 120,000 in flight, against 90,000 and 160,000), but lost the gain: six cold starts failed 748,000 calls, and six with the old rule 426,000.
+Hot sets differ too much for such runs to tell. So the rules were then run at once, with a third of the clients each. A client that refuses leaves room for the others, so this flatters the patient rules.
+
+| Failed calls, in thousands | The old rule | Standing queues do not count | They count in full | **They count a quarter** |
+|---|---|---|---|---|
+| Twelve cold starts | 762 | 259 | 581 | |
+| Fewer than the old rule in | | 11 | 8 | |
+| Nine more | 569 | 147 | | **80** |
+| Fewer than the old rule in | | 6, and more in 2 | | **7, and more in 1** |
