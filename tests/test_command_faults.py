@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import re
 import shutil
 import signal
 import stat
@@ -67,10 +66,10 @@ def test_a_file_that_changes_after_its_check_is_not_believed(new_cluster, tmp_pa
         cluster("backup", file, *PATIENTLY)
         cluster = new_cluster()
     # A restore waits before it reads the file again, and with this flag it then only stores.
-    flags, read_again = (["--only-absent"], 0) if verb == "restore" else ([], 1_000_000)
+    flags, read_again = (["--only-absent"], 0) if verb == "restore" else ([], 3_000_000)
     size = file.stat().st_size
 
-    # With no answers, the command checks the file, sends the first rows of some lanes, and waits.
+    # With no answers, the command checks the file, sends its first few MB, and waits.
     cluster.pause(0, 1, 2)
     with subprocess.Popen(command(cluster, verb, file, *flags), stderr=subprocess.PIPE, text=True) as job:
         def bytes_read():
@@ -84,9 +83,7 @@ def test_a_file_that_changes_after_its_check_is_not_believed(new_cluster, tmp_pa
         cluster.resume(0, 1, 2)
         said = job.communicate(timeout=TIMEOUT_S)[1]
     assert job.returncode == UNKNOWN and "changed" in said, said
-    named = int(re.search(r"stopped after row (\d+)", said)[1])
-    stored = set(cluster("dump", *PATIENTLY).stdout.splitlines())
-    assert named > 0 and set(rows.splitlines()[:named]) <= stored <= set(rows.splitlines())
+    assert rows.startswith(cluster("dump", *PATIENTLY).stdout)
 
 
 def test_a_file_that_is_cut_short_ahead_of_its_check_is_not_believed(cluster, key, tmp_path):

@@ -1,14 +1,12 @@
 #include "backup/overlay.h"
 
 #include <algorithm>
-#include <map>
-#include <ranges>
 #include <utility>
 
 namespace roamtree::backup {
 
 void Overlay::add(const pb::Patch& patch) {
-  Span span{.step = ++steps_, .bytes = patch.rows().size()};
+  Span span{.step = ++steps_};
   for (const pb::Route& range : patch.cleared()) {
     clearings_.add({range.low(), range.high()}, span.step);
   }
@@ -19,52 +17,15 @@ void Overlay::add(const pb::Patch& patch) {
   if (!span.first_key.empty()) spans_.push_back(std::move(span));
 }
 
-std::vector<const Overlay::Span*> Overlay::spans_in(const KeyRange& range) const {
-  std::vector<const Span*> found;
-  for (const Span& span : spans_) {
-    if (span.last_key >= range.low && is_below(span.first_key, range.high)) found.push_back(&span);
-  }
-  std::ranges::sort(found, std::greater<>(), &Span::first_key);
-  return found;
-}
-
-Overlay::Size Overlay::size_of(const KeyRange& range) const {
-  Size size;
-  // The bytes of the patches that are held, by their last keys.
-  std::multimap<std::string_view, uint64_t> held;
-  uint64_t held_bytes = 0;
-  const std::vector<const Span*> spans = spans_in(range);
-  for (const Span* span : std::views::reverse(spans)) {
-    for (; !held.empty() && held.begin()->first < span->first_key; held.erase(held.begin())) {
-      held_bytes -= held.begin()->second;
-    }
-    held.emplace(span->last_key, span->bytes);
-    held_bytes += span->bytes;
-    size.bytes += span->bytes;
-    size.most_bytes_at_once = std::max(size.most_bytes_at_once, held_bytes);
-  }
-  return size;
-}
-
-std::vector<KeyRange> Overlay::divide(const KeyRange& range, uint64_t part_bytes) const {
-  std::vector<KeyRange> parts{range};
-  uint64_t bytes = 0;
-  const std::vector<const Span*> spans = spans_in(range);
-  for (const Span* span : std::views::reverse(spans)) {
-    if (bytes >= parts.size() * part_bytes && span->first_key > parts.back().low) {
-      parts.back().high = span->first_key;
-      parts.push_back({span->first_key, range.high});
-    }
-    bytes += span->bytes;
-  }
-  return parts;
-}
-
 Overlay::Reading::Reading(const Overlay& overlay, KeyRange range, Loader load)
-    : overlay_(overlay),
-      range_(std::move(range)),
-      load_(std::move(load)),
-      unopened_(overlay.spans_in(range_)) {}
+    : overlay_(overlay), range_(std::move(range)), load_(std::move(load)) {
+  for (const Span& span : overlay.spans_) {
+    if (span.last_key >= range_.low && is_below(span.first_key, range_.high)) {
+      unopened_.push_back(&span);
+    }
+  }
+  std::ranges::sort(unopened_, std::greater<>(), &Span::first_key);
+}
 
 std::optional<tree::Row> Overlay::Reading::next() {
   while (true) {

@@ -25,26 +25,13 @@ class Overlay {
   // The ranges that any patch has cleared. A reading gives all the rows that are in them.
   KeyRanges cleared() const { return clearings_.all(); }
 
-  // Of the patches that have rows in a range: all their bytes, and the most that a reading holds.
-  struct Size {
-    uint64_t bytes = 0;
-    uint64_t most_bytes_at_once = 0;
-  };
-  Size size_of(const KeyRange& range) const;
-  // Cuts the range into parts, in each of which about so many bytes of patches begin.
-  std::vector<KeyRange> divide(const KeyRange& range, uint64_t part_bytes) const;
-
  private:
   struct Span {
     std::string first_key;
     std::string last_key;
     // One more than the patch's place.
     uint64_t step = 0;
-    uint64_t bytes = 0;
   };
-
-  // With the least first key last.
-  std::vector<const Span*> spans_in(const KeyRange& range) const;
 
   uint64_t steps_ = 0;
   std::vector<Span> spans_;

@@ -40,29 +40,6 @@ class Patches : public testing::Test {
   std::vector<pb::Patch> patches_;
 };
 
-TEST(Overlay, DividesARangeByItsPatches) {
-  Overlay overlay;
-  const auto add = [&](std::string_view first, std::string_view last) {
-    pb::Patch patch;
-    tree::RowWriter rows(*patch.mutable_rows());
-    for (const std::string_view key : {first, last}) rows.add({key, "value"});
-    overlay.add(patch);
-    return patch.rows().size();
-  };
-  const uint64_t bytes = add("a", "b");
-  add("e", "f");
-  add("c", "d");
-  add("g", "h");
-  EXPECT_EQ(overlay.size_of({}).most_bytes_at_once, bytes);
-  EXPECT_EQ(overlay.divide({}, 2 * bytes), (std::vector<KeyRange>{{"", "e"}, {"e", ""}}));
-  EXPECT_EQ(overlay.divide({"d", "g"}, 1), (std::vector<KeyRange>{{"d", "e"}, {"e", "g"}}));
-  add("b", "e");
-  add("b", "c");
-  EXPECT_EQ(overlay.size_of({}).most_bytes_at_once, 3 * bytes);
-  EXPECT_EQ(overlay.size_of({"f", ""}).bytes, 2 * bytes);
-  EXPECT_EQ(overlay.divide({"b", "e"}, 1), (std::vector<KeyRange>{{"b", "c"}, {"c", "e"}}));
-}
-
 TEST_F(Patches, GiveTheIndexAtEachMark) {
   Random random(1);
   const auto draw_key = [&] { return std::to_string(1000 + random.below(300)); };

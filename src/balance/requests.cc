@@ -101,8 +101,9 @@ pb::Verdict Requests::judge(const pb::Directory& directory, Objection objection,
     std::string remedy;
     for (const pb::Directory::Server& server : directory.servers()) {
       const PeerId id = server_id(server.address());
-      if (out_of_action_for(id) < length || std::ranges::count(drained, server.address()) != 0)
+      if (out_of_action_for(id) < length || std::ranges::count(drained, server.address()) != 0) {
         continue;
+      }
       if (!resources.dead.insert(id).second) continue;
       remedy =
           cluster_view_.is_present(id)

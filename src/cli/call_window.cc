@@ -52,18 +52,18 @@ void CallWindow::start(RequestDates::EngineCall call, Client::Callback then) {
   RequestDates::start_on_engine(client_, std::move(call), std::move(done));
 }
 
-void CallWindow::await_any() {
+void CallWindow::collect(bool waits) {
   Mailbox::Ended ended;
-  const auto collect = [&](client::Engine& engine, Client::Callback done) {
+  const auto empty_mailbox = [&](client::Engine& engine, Client::Callback done) {
     auto hand_over = [&, done = std::move(done)] {
       ended.swap(mailbox_->ended);
       width_ = width_for(engine);
       done({});
     };
-    if (!mailbox_->ended.empty()) return hand_over();
+    if (!waits || !mailbox_->ended.empty()) return hand_over();
     mailbox_->wake = std::move(hand_over);
   };
-  require_client(RequestDates::on_engine(client_, collect));
+  require_client(RequestDates::on_engine(client_, empty_mailbox));
   under_way_ -= ended.size();
   for (auto& [then, result] : ended) then(std::move(result));
 }

@@ -28,13 +28,16 @@ class CallWindow {
   bool has_room() const { return under_way_ < width_; }
   bool is_idle() const { return under_way_ == 0; }
 
-  // `call` runs on the client's thread. `then` gets its result on this one, inside `await_any`.
+  // `call` runs on the client's thread. `then` gets its result on this one, inside the next two.
   void start(RequestDates::EngineCall call, Client::Callback then);
   // Waits until at least one call has ended. The window must not be idle.
-  void await_any();
+  void await_any() { collect(/*waits=*/true); }
+  void take_ended() { collect(/*waits=*/false); }
 
  private:
   struct Mailbox;
+
+  void collect(bool waits);
 
   Client& client_;
   const std::shared_ptr<Mailbox> mailbox_;

@@ -104,15 +104,6 @@ RowSource CheckedBackup::rows(const KeyRange& range) {
       };
 }
 
-std::vector<KeyRange> CheckedBackup::divide(const KeyRange& range) const {
-  // A reading holds all the patches that overlap at its key.
-  constexpr uint64_t kMostBytesInReadings = 48 << 20;
-  const backup::Overlay::Size size = overlay_.size_of(range);
-  const uint64_t most_parts = kMostBytesInReadings / std::max<uint64_t>(size.most_bytes_at_once, 1);
-  return overlay_.divide(
-      range, std::max(lane_bytes_for(size.bytes), size.bytes / std::max<uint64_t>(most_parts, 1)));
-}
-
 void CheckedBackup::compare(Client& client, const KeyRange& range, const Visitor& visit) {
   ProgressLine progress;
   uint64_t count = 0;

@@ -40,8 +40,7 @@ class CheckedBackup {
   void amend(const tree::Row& row);
 
   RowSource rows(const KeyRange& range);
-  // Cuts the range into parts that suit lanes, and whose rows can all be read at once.
-  std::vector<KeyRange> divide(const KeyRange& range) const;
+  uint64_t bytes() const { return checked_bytes_; }
   // Visits, in order, each key of the range that the index or the backup holds. The row of
   // whichever does not hold it is null.
   using Visitor = std::function<void(const Row* present, const Row* saved)>;

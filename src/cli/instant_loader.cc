@@ -1,6 +1,7 @@
 #include "cli/instant_loader.h"
 
 #include "cli/eraser.h"
+#include "cli/lane_cutter.h"
 #include "net/system_clock.h"
 
 namespace roamtree::cli {
@@ -27,18 +28,6 @@ uint64_t erase_others(Client& client, const KeyRange& range, CheckedBackup& back
   }
 }
 
-// It reads a row ahead, so that each chunk can say where the next begins. The last says `end`.
-Lane lane_to_restore(RowSource next_row, std::string end) {
-  return [next_row = std::move(next_row), end = std::move(end),
-          ahead = std::optional<Row>()]() mutable {
-    Chunk chunk{
-        read_chunk([&] { return ahead ? std::exchange(ahead, std::nullopt) : next_row(); })};
-    ahead = next_row();
-    chunk.next_key = ahead ? ahead->key : end;
-    return chunk;
-  };
-}
-
 }  // namespace
 
 std::string load_instant(JobOwner& owner, CheckedBackup& backup, const KeyRanges& done) {
@@ -47,19 +36,19 @@ std::string load_instant(JobOwner& owner, CheckedBackup& backup, const KeyRanges
   const bool replaces = owner.job().replaces();
   const uint64_t erased = replaces ? erase_others(client, range, backup) : 0;
   uint64_t done_before = 0;
-  std::vector<Lane> lanes;
-  for (const KeyRange& part : backup.divide(range)) {
-    const RowSource next_row = [&, next_saved = backup.rows(part)] {
-      std::optional<Row> row = next_saved();
-      for (; row && contains_key(done, row->key); row = next_saved()) done_before++;
-      return row;
-    };
-    lanes.push_back(lane_to_restore(next_row, part.high == range.high ? "" : part.high));
-  }
+  const RowSource next_row = [&, next_saved = backup.rows(range)] {
+    std::optional<Row> row = next_saved();
+    for (; row && contains_key(done, row->key); row = next_saved()) done_before++;
+    return row;
+  };
   Stored stored;
   try {
     LaneLoader loader(client, replaces ? LoadMode::kOverwrite : LoadMode::kIfAbsent);
-    loader.store(std::move(lanes));
+    if (const auto unsound = store_in_order(loader, next_row, backup.bytes())) {
+      if (loader.answered_rows() == 0) throw Failure(*unsound);
+      throw Failure(Outcome::kUnknown, fmt::format("Only the first {} rows were stored: {}",
+                                                   loader.answered_rows(), unsound->what()));
+    }
     stored = loader.stored();
   } catch (const Failure& failure) {
     if (erased == 0 || failure.exit_code == static_cast<int>(Outcome::kUnknown)) throw;

@@ -9,6 +9,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <optional>
 #include <string>
@@ -30,9 +31,12 @@ struct Chunk {
   // For LoadMode::kIfAbsent: the key at which the next chunk begins, or "" after the last of all.
   std::string next_key;
 };
-// Gives a chunk with no rows at the end. Throws a Failure if its input is unsound.
+// Gives a chunk with no rows at the end. Throws a Failure if its copy cannot be read.
 using Lane = std::function<Chunk()>;
+// Gives the lanes in the order of their keys, and then null.
+using LaneSource = std::function<Lane()>;
 
+bool is_full_chunk(size_t rows, size_t bytes);
 // Takes as many rows as suit one write.
 std::vector<Row> read_chunk(const RowSource& next_row);
 // How many bytes of the input each lane should have.
@@ -62,9 +66,8 @@ class LaneLoader {
   // Stores the input's next rows, and returns when they all are. `keep_order` says whether the
   // lanes in turn give them in the input's own order. A Failure says how many of the input's first
   // rows are certainly stored, and is a refusal only if none can be. No call is then under way.
-  void store(std::vector<Lane> lanes, bool keep_order = true);
-  // The failure of a load whose input has turned out to be unsound.
-  Failure stopped_by(const Failure& cause) const;
+  void store(const LaneSource& next_lane, bool keep_order = true);
+  uint64_t answered_rows() const { return answered_rows_; }
   const Stored& stored() const { return stored_; }
 
  private:
@@ -76,23 +79,23 @@ class LaneLoader {
   };
 
   void send_more();
-  void send_next_chunk(size_t lane);
-  void take_answer(size_t lane, size_t rows, Result result);
+  void send_next_chunk(LaneState& lane);
+  void take_answer(LaneState& lane, size_t rows, Result result);
+  bool has_failed() const { return failed_call_ || unreadable_lane_; }
+  [[noreturn]] void fail(uint64_t first_rows) const;
 
   CallWindow window_;
   const LoadMode mode_;
   const std::optional<uint64_t> all_rows_;
   ProgressLine progress_;
 
-  std::vector<LaneState> lanes_;
-  // The lanes from this one on send no more. After an unsound one, those before it still finish.
-  size_t stopped_from_ = 0;
-  std::optional<Failure> unsound_input_;
+  // From the first that has not ended.
+  std::deque<LaneState> lanes_;
+  std::optional<Failure> unreadable_lane_;
   std::optional<Result> failed_call_;
 
   Stored stored_;
   uint64_t answered_rows_ = 0;
-  uint64_t first_rows_ = 0;
   bool may_have_stored_ = false;
 };
 

@@ -8,7 +8,7 @@
 #include <iostream>
 
 #include "cli/failure.h"
-#include "cli/lanes.h"
+#include "cli/lane_cutter.h"
 #include "cli/own_prefixes.h"
 #include "cli/row_sorter.h"
 #include "cli/row_text.h"
@@ -26,11 +26,42 @@ size_t hash_of(const std::vector<Row>& rows) {
   return hash;
 }
 
+// Empty unless the chunk can be read, and is what it was before.
+std::vector<Row> read_chunk_again(RowReader& reader, size_t hash) {
+  try {
+    std::vector<Row> rows = read_chunk([&] { return reader.next(); });
+    if (hash_of(rows) == hash) return rows;
+  } catch (const Failure&) {
+    // It would blame a line that was sound.
+  }
+  return {};
+}
+
 // Differs after any write to a file.
 auto size_and_time_of(const std::string& path) {
   std::error_code ignored;
   return std::pair(std::filesystem::file_size(path, ignored),
                    std::filesystem::last_write_time(path, ignored));
+}
+
+void store_sorted(RowSorter& sorter, LaneLoader& loader) {
+  std::vector<Lane> lanes = sorter.finish();
+  auto next = lanes.begin();
+  loader.store([&] { return next == lanes.end() ? nullptr : std::move(*next++); },
+               sorter.came_in_order());
+}
+
+// Sorts and stores as many rows at a time as fit in memory.
+void store_in_parts(LaneLoader& loader, const RowSource& next_row) {
+  for (bool has_more = true; has_more;) {
+    RowSorter part;
+    while (has_more && !part.is_full()) {
+      const std::optional<Row> row = next_row();
+      has_more = row.has_value();
+      if (has_more) part.add(*row);
+    }
+    store_sorted(part, loader);
+  }
 }
 
 // One run of the command.
@@ -50,23 +81,23 @@ class Load {
     check();
     LaneLoader loader(client_, LoadMode::kOverwrite, rows_);
     if (sorter_) {
-      loader.store(sorter_->finish(), sorter_->came_in_order());
+      store_sorted(*sorter_, loader);
     } else if (is_in_order_) {
-      loader.store(lanes_of_file());
+      store_in_order(loader, read_again(), bytes_);
     } else {
-      store_in_parts(loader);
+      store_in_parts(loader, read_again());
     }
-    return loader.stored();
+    if (loader.answered_rows() == rows_) return loader.stored();
+    throw Failure(
+        loader.answered_rows() == 0 ? Outcome::kBadInput : Outcome::kUnknown,
+        fmt::format("Only the first {} of {} rows were stored, since {} changed or could no "
+                    "longer be read; run this again on a file that nothing is writing.",
+                    loader.answered_rows(), rows_, name_));
   }
 
   std::vector<std::string> doubts() const { return reader_->doubts(); }
 
  private:
-  struct LaneStart {
-    TextReader::Place place;
-    size_t chunk = 0;
-  };
-
   void check() {
     if (!is_regular_file_) return read_into_sorter();
     const auto before = size_and_time_of(name_);
@@ -76,12 +107,11 @@ class Load {
                       name_);
     };
     try {
-      const uint64_t bytes = before.first;
-      const bool can_sort = has_room_to_spool(bytes);
-      note_chunks(lane_bytes_for(bytes), /*stops_at_disorder=*/can_sort);
+      bytes_ = before.first;
+      const bool can_sort = has_room_to_spool(bytes_);
+      note_chunks(/*stops_at_disorder=*/can_sort);
       if (!is_in_order_ && can_sort) {
-        file_.clear();
-        file_.seekg(0);
+        rewind();
         read_into_sorter();
       }
     } catch (const Failure&) {
@@ -90,6 +120,11 @@ class Load {
     }
     // Both readings would agree on a file that was cut short ahead of the first.
     require_unchanged();
+  }
+
+  void rewind() {
+    file_.clear();
+    file_.seekg(0);
   }
 
   RowSource begin_check(ProgressLine& progress) {
@@ -114,72 +149,32 @@ class Load {
     while (const std::optional<Row> row = next_row()) sorter_->add(*row);
   }
 
-  // Notes what a second reading must find, and where its lanes can begin.
-  void note_chunks(uint64_t lane_bytes, bool stops_at_disorder) {
+  // Notes what a second reading must find.
+  void note_chunks(bool stops_at_disorder) {
     ProgressLine progress;
     const RowSource next_row = begin_check(progress);
     std::string last_key;
     while (is_in_order_ || !stops_at_disorder) {
-      TextReader::Place place = reader_->place();
       const std::vector<Row> rows = read_chunk(next_row);
       if (rows.empty()) return;
       is_in_order_ &= last_key <= rows.front().key && std::ranges::is_sorted(rows, {}, &Row::key);
-      if (place.offset >= lane_starts_.size() * lane_bytes && last_key != rows.front().key) {
-        lane_starts_.push_back({std::move(place), chunk_hashes_.size()});
-      }
       chunk_hashes_.push_back(hash_of(rows));
       last_key = rows.back().key;
     }
   }
 
-  // Gives no row that differs from the first reading.
-  Lane read_again(const LaneStart& start, size_t end_chunk) {
-    const auto reader = std::make_shared<RowReader>(file_, name_, start.place);
-    return [this, reader, chunk = start.chunk, end_chunk]() mutable -> Chunk {
-      if (chunk == end_chunk) return {};
-      try {
-        std::vector<Row> rows = read_chunk([&] { return reader->next(); });
-        if (hash_of(rows) == chunk_hashes_[chunk++]) return {std::move(rows)};
-      } catch (const Failure&) {
-        // It would blame a line that was sound.
+  // It ends early where the file has changed, and gives no row that differs from the first reading.
+  RowSource read_again() {
+    rewind();
+    return [this, reader = std::make_shared<RowReader>(file_, name_), chunk = size_t{0},
+            rows = std::vector<Row>(), given = size_t{0}]() mutable -> std::optional<Row> {
+      if (given == rows.size()) {
+        if (chunk == chunk_hashes_.size()) return std::nullopt;
+        rows = read_chunk_again(*reader, chunk_hashes_[chunk++]);
+        given = 0;
       }
-      throw bad_input(
-          "{} changed or could no longer be read; run this again on a file that nothing is "
-          "writing.",
-          name_);
+      return rows.empty() ? std::nullopt : std::optional(std::move(rows[given++]));
     };
-  }
-
-  std::vector<Lane> lanes_of_file() {
-    std::vector<Lane> lanes;
-    for (size_t next = 1; next <= lane_starts_.size(); next++) {
-      const bool is_last = next == lane_starts_.size();
-      lanes.push_back(read_again(lane_starts_[next - 1],
-                                 is_last ? chunk_hashes_.size() : lane_starts_[next].chunk));
-    }
-    return lanes;
-  }
-
-  void store_in_parts(LaneLoader& loader) {
-    const Lane file = read_again(lane_starts_.front(), chunk_hashes_.size());
-    std::optional<RowSorter> part(std::in_place);
-    const auto next_rows = [&] {
-      try {
-        return file().rows;
-      } catch (const Failure& failure) {
-        throw loader.stopped_by(failure);
-      }
-    };
-    for (auto rows = next_rows(); !rows.empty(); rows = next_rows()) {
-      for (const Row& row : rows) {
-        if (part->is_full()) {
-          loader.store(part->finish(), part->came_in_order());
-          part.emplace();
-        }
-        part->add(row);
-      }
-    }
-    loader.store(part->finish(), part->came_in_order());
   }
 
   Client& client_;
@@ -192,11 +187,11 @@ class Load {
   // Of the last reading that checked the input.
   std::optional<RowReader> reader_;
   uint64_t rows_ = 0;
+  uint64_t bytes_ = 0;
   // It has all the rows, unless the file is to be read again.
   std::optional<RowSorter> sorter_;
   bool is_in_order_ = true;
   std::vector<size_t> chunk_hashes_;
-  std::vector<LaneStart> lane_starts_;
 };
 
 }  // namespace

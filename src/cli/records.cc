@@ -130,8 +130,9 @@ void dump(Client& client, const ScanRequest& request) {
   uint64_t rows = 0;
   for_each_row(client, request, [&](const Row& row) {
     print(format_row_with_expiry(row));
-    if (++rows % kRowsPerProgress == 0 && progress)
+    if (++rows % kRowsPerProgress == 0 && progress) {
       progress->show(fmt::format("Dumped {} rows", rows));
+    }
   });
 }
 

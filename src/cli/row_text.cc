@@ -71,9 +71,8 @@ std::string format_row_with_expiry(const Row& row) {
                      row.expires_at->time_since_epoch().count());
 }
 
-RowReader::RowReader(std::istream& input, std::string name,
-                     const std::optional<TextReader::Place>& from)
-    : lines_(input, std::move(name), kMaxLineBytes, from) {}
+RowReader::RowReader(std::istream& input, std::string name)
+    : lines_(input, std::move(name), kMaxLineBytes) {}
 
 std::optional<Row> RowReader::next() {
   const std::optional<std::string_view> line = lines_.next();

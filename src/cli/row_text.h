@@ -36,11 +36,8 @@ inline constexpr std::string_view kHiddenDoubt =
 // Reads any number of lines, in bounded memory.
 class RowReader {
  public:
-  // The arguments are as for a TextReader.
-  RowReader(std::istream& input, std::string name,
-            const std::optional<TextReader::Place>& from = std::nullopt);
-
-  TextReader::Place place() const { return lines_.place(); }
+  // `name` is what messages call the input.
+  RowReader(std::istream& input, std::string name);
 
   // Empty at the end. Throws a Failure that names the line, if it is not a whole row of an
   // allowed size.

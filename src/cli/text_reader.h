@@ -22,24 +22,8 @@ namespace roamtree::cli {
 // or a line that is too long.
 class TextReader {
  public:
-  enum class Encoding { kUtf8, kUtf16Little, kUtf16Big };
-  enum class LineEnd { kUnknown, kLineFeed, kCarriageReturn };
-  // The start of a line.
-  struct Place {
-    // Where its block of the input begins, and what was left undecoded of the block before.
-    uint64_t offset = 0;
-    std::string undecoded;
-    size_t taken = 0;
-    std::optional<Encoding> encoding;
-    LineEnd line_end = LineEnd::kUnknown;
-  };
-
-  // `name` is what messages call the input. With `from`, it goes on from a place of an earlier
-  // reader, and counts its lines from there. Many such readers may share one file.
-  TextReader(std::istream& input, std::string name, size_t max_line_bytes,
-             const std::optional<Place>& from = std::nullopt);
-
-  Place place() const { return {block_offset_, undecoded_before_, taken_, encoding_, line_end_}; }
+  // `name` is what messages call the input.
+  TextReader(std::istream& input, std::string name, size_t max_line_bytes);
 
   // Empty at the end. The line is valid until the next call. This skips blank lines, which hold
   // only spaces or only tabs.
@@ -56,6 +40,9 @@ class TextReader {
   [[noreturn]] void refuse(std::string_view problem) const;
 
  private:
+  enum class Encoding { kUtf8, kUtf16Little, kUtf16Big };
+  enum class LineEnd { kUnknown, kLineFeed, kCarriageReturn };
+
   bool read_line();
   void end_line();
   // Whether any text is left. It reads another block if need be.
@@ -67,15 +54,8 @@ class TextReader {
   std::istream& input_;
   const std::string name_;
   const size_t max_line_bytes_;
-  const bool shares_input_;
-  uint64_t block_offset_ = 0;
-  uint64_t next_offset_ = 0;
-  // How much of the next block an earlier reader had taken.
-  size_t to_skip_ = 0;
-  bool is_last_block_ = false;
   std::optional<Encoding> encoding_;
   LineEnd line_end_ = LineEnd::kUnknown;
-  std::string undecoded_before_;
   std::string undecoded_;
   // In UTF-8, or what claims to be. The first `taken_` bytes are in lines already.
   std::string block_;

@@ -50,38 +50,6 @@ TEST(TextReader, ACharacterOrALineEndMayLieAcrossTwoBlocks) {
   }
 }
 
-TEST(TextReader, ReadersThatShareAFileGoOnFromAnyLine) {
-  constexpr size_t kLines = 30'000;
-  std::u16string wide = u"\ufeff";
-  std::string narrow;
-  for (size_t line = 0; line < kLines; line++) {
-    const std::string number = std::to_string(line);
-    wide += std::u16string(number.begin(), number.end()) + u"\U0001F3AB\r\n";
-    narrow += number + "\U0001F3AB\r";
-  }
-  for (const std::string& file : {utf16(wide, true), narrow}) {
-    std::istringstream input(file);
-    std::vector<TextReader::Place> places;
-    TextReader first(input, "the file", 100);
-    do {
-      places.push_back(first.place());
-    } while (first.next());
-    std::vector<std::pair<size_t, TextReader>> readers;
-    // Those around the ends of blocks are the hard ones.
-    for (size_t line = 0; line < kLines; line++) {
-      const bool is_at_edge = line == 0 || places[line - 1].offset != places[line + 1].offset;
-      if (is_at_edge) readers.emplace_back(line, TextReader(input, "the file", 100, places[line]));
-    }
-    ASSERT_GT(readers.size(), 6);
-    for (size_t step = 0; step <= kLines; step++) {
-      for (auto& [line, reader] : readers) {
-        const std::string expected = line < kLines ? std::to_string(line++) + "\U0001F3AB" : "none";
-        ASSERT_EQ(reader.next().value_or("none"), expected);
-      }
-    }
-  }
-}
-
 TEST(TextReader, NamesTheLineAndTheCause) {
   const std::pair<std::string, const char*> cases[] = {
       {"a\nZ\xfcrich\n", "UTF-8"},
