@@ -5,6 +5,7 @@ import pty
 import random
 import re
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -54,7 +55,7 @@ def test_the_later_line_wins_in_a_shuffled_file(new_cluster, tmp_path, monkeypat
 
 
 @pytest.mark.parametrize("encoding, newline", [("utf-8", "\n"), ("utf-16", "\r\n")])
-def test_a_sorted_file_needs_no_copy_and_its_later_lines_win(new_cluster, tmp_path, monkeypatch, encoding, newline):
+def test_a_sorted_file_needs_no_room_and_its_later_lines_win(new_cluster, tmp_path, monkeypatch, encoding, newline):
     cluster, file = new_cluster(), tmp_path / "rows"
     text = "".join(row(number, version) for number in range(100) for version in range(50))
     file.write_text(text, encoding=encoding, newline=newline)
@@ -90,24 +91,33 @@ def test_a_dump_outlasts_the_loss_of_a_server(new_cluster, tmp_path):
     assert dump.returncode == 0 and is_same
 
 
-def test_a_load_that_stops_names_rows_that_are_stored(new_cluster, tmp_path):
+@pytest.mark.parametrize("room", ["room", "no room"])
+@pytest.mark.parametrize("verb", ["load", "restore"])
+def test_a_change_in_the_middle_leaves_just_the_first_rows_stored(new_cluster, tmp_path, monkeypatch, verb, room):
     cluster, file = new_cluster(), tmp_path / "rows"
     file.write_text(in_order())
+    if verb == "restore":
+        cluster("load", file, *PATIENTLY)
+        cluster("backup", file, *PATIENTLY)
+        cluster.down()
+        cluster = new_cluster()
+    if room == "no room":
+        monkeypatch.setenv("TMPDIR", str(tmp_path / "absent"))
+    # With no answers, a load reads a third of the file again at most, and a restore none.
+    flags, read_again = (["--only-absent"], 0) if verb == "restore" else ([], 500_000)
     size = file.stat().st_size
     cluster.pause(0, 1, 2)
-    with subprocess.Popen(command(cluster, "load", file), stderr=subprocess.PIPE, text=True) as job:
-        wait_until(lambda: bytes_read(job) > size + 1_000_000 and process_state(job.pid) == "S")
+    with subprocess.Popen(command(cluster, verb, file, *flags), stderr=subprocess.PIPE, text=True) as job:
+        wait_until(lambda: bytes_read(job) > size + read_again and process_state(job.pid) == "S")
         with file.open("r+b") as changed:
-            changed.seek(len(row(0)) * 20_000 + 100)
-            changed.write(b"w")
+            changed.seek(size * 2 // 3)
+            changed.write(b"w" * 20)
         cluster.resume(0, 1, 2)
         said = job.communicate(timeout=TIMEOUT_S)[1]
     assert job.returncode == UNKNOWN and "changed" in said, said
-    named = int(re.search(r"stopped after row (\d+)", said)[1])
-    assert 19_800 < named <= 20_000
-    stored = set(cluster("dump", *PATIENTLY).stdout.splitlines(keepends=True))
-    is_as_said = set(map(row, range(named))) <= stored <= set(map(row, range(ROWS)))
-    assert is_as_said
+    named = int(re.search(r"Only the first (\d+) ", said)[1])
+    assert 0 < named < ROWS
+    assert_holds(cluster, "".join(map(row, range(named))))
 
 
 def test_a_dump_to_a_file_shows_its_progress_on_a_terminal(new_cluster, tmp_path):
@@ -118,11 +128,9 @@ def test_a_dump_to_a_file_shows_its_progress_on_a_terminal(new_cluster, tmp_path
     os.set_blocking(ours, False)
     with (open(ours, "rb", buffering=0) as screen, open(theirs, "wb") as terminal,
           subprocess.Popen(command(cluster, "dump"), stdout=subprocess.PIPE, stderr=terminal) as dump):
-        # A quick command shows nothing, so this one is held up.
-        def has_shown_progress() -> bool:
-            dump.stdout.read(500_000)
-            return b"Dumped" in (screen.read(1000) or b"")
-
-        wait_until(has_shown_progress)
+        # A quick command shows nothing, so this one is held up once it has begun.
+        dump.stdout.read(1)
+        time.sleep(0.3)
         dump.stdout.read()
+        wait_until(lambda: b"Dumped" in (screen.read(1000) or b""))
     assert dump.returncode == 0
