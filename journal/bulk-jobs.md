@@ -12,7 +12,31 @@ A copy was held to 48 MiB a second on idle servers. One plan for 1,000 servers, 
 
 ## Figures
 
-All are single runs on a machine of 32 cores whose load average was 12 to 69 from other work, with one shared disk. Rows have 128 bytes, and there are 12 servers. The figures are MB a second, over the whole command.
+These are from `scripts/measure-bulk-jobs`, on an idle machine of 32 cores, with 9b24df91 and 63482ed4 in turn. Rows have 128 bytes. All servers share one disk, which writes 1.6 GB a second, so three replicas could take 530 MB of rows.
+A range is of three runs, and any other figure of one. The first table is in MB a second over the whole command, with 12 servers.
+
+| Rows | Round trip | Program | `load` | Shuffled | `restore` | `dump` | `backup` |
+|---|---|---|---|---|---|---|---|
+| 0.2M | 2 ms | 9b24df91 | 32 | 20 | 24 | 31 | 18 |
+| | | Now | 61 to 76 | 48 to 53 | 41 to 51 | 135 to 202 | 77 to 87 |
+| 2M | 2 ms | 9b24df91 | 35 to 37 | 4 | 23 to 25 | 33 to 35 | 31 to 33 |
+| | | Now | 104 to 108 | 76 to 86 | 100 to 114 | 236 to 302 | 227 to 274 |
+| | 30 ms | Now | 49 to 56 | 43 to 48 | 41 to 43 | 119 to 125 | 59 to 66 |
+
+| With a cold cache, after scattered writes | Rows | Restart until healthy | The disk's time | `verify` | The disk's time |
+|---|---|---|---|---|---|
+| 9b24df91 | 2M | 2.6 s | 0.24 | 6.6 s | 0.60 |
+| Now | 2M | 0.8 to 0.9 s | 0.24 to 0.28 | 0.8 to 0.9 s | 0.54 to 0.71 |
+| Now | 20M | 2.1 s | 1.83 | 6.7 s | 3.76 |
+
+The gains in that table are those of [page files](page-files.md). The writes were those of 10 s of `uniform` at 40,000 calls a second, so they reached few of the larger size's leaves.
+
+A repair of 180 MB, beside 10,000 calls a second, **gained nothing**: 65 MB a second before, and 65 to 69 now. Its groups have about 15 MB, so the planner's steps take the time.
+The writes' p99 rose from under 4 ms to 135 before, and to 83 to 152 now. In every run, nearly all the slow calls were in the repair's second second.
+
+### Earlier figures
+
+These are of the design that read a sorted file from many places. All are single runs on a machine of 32 cores whose load average was 12 to 69 from other work, with one shared disk. Rows have 128 bytes, and there are 12 servers. The figures are MB a second, over the whole command.
 
 | Rows | Round trip | Program | `load` | Shuffled | `restore` | `dump` | `backup` |
 |---|---|---|---|---|---|---|---|
@@ -54,7 +78,9 @@ So the p99 is not shown to be at most doubled, by either program. The client was
 | A shuffled file | Sort each batch alone | Every batch then writes to every leaf. It is kept for when `$TMPDIR` has no room |
 | | Read its runs as a backup's patches | Those keep only a key's last row, but a row that has ended must leave the earlier one |
 | | **An external merge sort** | Chosen |
-| A sorted file | Copy it to `$TMPDIR`, packed | It saves the second parse, and needs as much disk again. **The file is read from many places instead** |
+| A sorted file, or a backup | Copy all of it to `$TMPDIR` during the check | It saves the second parse, and needs as much disk again |
+| | Read it from many places at once (5c455fd5) | It needs no room. But once a change is found, later lanes have stored rows, so it broke the promise that exactly the first rows are stored |
+| | **Read it from its start on another thread, and let each lane wait in `$TMPDIR`** | Chosen. It keeps that promise, in at most 800 MB. The two designs were not timed side by side |
 | Dumps | One scan for each route | Output is in order, so with branches of 16 MB only two would fit in the window |
 | | Ask a home for cuts | With TLS, an older server closes a link on a field that it does not know |
 | | **Fetch the inner nodes** | Chosen. Credentials with prefixes may not, and so get only the routes |
@@ -64,14 +90,10 @@ So the p99 is not shown to be at most doubled, by either program. The client was
 
 A machine's drain is one request, whose addresses have commas between. An older planner refuses that as an unknown address, and changes nothing.
 
-## What changed for users
-
-A load that stops still names a number of first rows that are stored. If its file had changed, it used to add that no later row was. Lanes cannot promise that, so the test of it now checks that those first rows are stored, and that every stored row is one of the file as it was checked.
-
 ## What is left
 
-- **A load is short of eight times its old speed.** The command's own thread parses each row twice, and was busy for over half of the time. The check comes first, and nothing is stored meanwhile. Parsing on several threads, and sending packed rows, are the next steps.
-- At 30 ms a restore has a third of its speed at 2 ms. It makes some dozen steps in turn before and after its rows, which is the likely cause.
+- **A load has three times its old speed, and a restore four and a half; the aim was eight.** The check comes first, on one thread, and nothing is stored meanwhile. A load of 2M rows took 2.2 s of the command's CPU in 2.4 s, and no function had over 6% of that. Checking on several threads, and sending rows packed as they wait, are the next steps.
+- At 30 ms a restore has two fifths of its speed at 2 ms. It makes some dozen steps in turn before and after its rows, which is the likely cause.
 - A load now fills the servers. What that does to other calls of the same owner was not measured.
 - A receiver takes one copy at a time, and the planner needs about 0.3 s to begin the next. That is most of the time for groups of 50 MB.
 - At 1,000 servers, a plan that grants the drains still takes over 50 ms. Real servers were not timed.

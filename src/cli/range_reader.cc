@@ -101,7 +101,8 @@ class RangeReader {
     pages_++;
     window_.start(read_page(part->keys, part->page), [this, part](Result result) {
       if (result.ok() && part->page->end != part->keys.high) {
-        parts_.insert(std::next(part), {{{part->page->end, part->keys.high}}});
+        const BranchPart rest{.keys = {part->page->end, part->keys.high}};
+        parts_.insert(std::next(part), Part{rest});
       }
       part->result = std::move(result);
     });
