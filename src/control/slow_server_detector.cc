@@ -18,6 +18,8 @@ constexpr size_t kTicksPerReport = 4;
 constexpr int kReportLifeTicks = 5 * kTicksPerReport;
 // Peers that have slowed at the same moment need time to say so.
 constexpr size_t kTicksBeforeActing = 3 * kTicksPerReport;
+// A server is slow at present if it has waited in one of this many ticks.
+constexpr size_t kTicksOfPresent = 5;
 // For this long after a server was slow, it does not take over from another slow one. A slow disk
 // looks fast while nothing is read from it, so where all are slow a group would otherwise go round
 // and round.
@@ -78,12 +80,14 @@ Duration SlowServerDetector::upper_quartile(Samples samples) {
 }
 
 // Compares this server's shortest round trip with the shortest of its peers', so that neither one
-// slow peer nor a cluster that is spread far apart counts as remote.
+// slow peer nor a cluster that is spread far apart counts as remote. Packets queue for a saturated
+// peer, and that may be the only one that a follower hears.
 Duration SlowServerDetector::measure_remoteness() {
   std::optional<net::Distance> least;
   for (const PeerId peer : peers_of(transport_.self(), host_)) {
     const std::optional<net::Distance> distance = transport_.distance_of(peer);
     if (!distance || transport_.silence_of(peer) > kReportLifeTicks * settings_.tick) continue;
+    if (is_saturated(peer)) continue;
     least = {std::min(distance->round_trip, least.value_or(*distance).round_trip),
              std::min(distance->its_nearest, least.value_or(*distance).its_nearest)};
   }
@@ -160,8 +164,17 @@ bool SlowServerDetector::is_stuck() const { return delay_ >= kStuckDelay; }
 
 // A member that is slow now and then is still far better than one that is stuck.
 bool SlowServerDetector::should_take_over(PeerId server) const {
-  return slow_ticks_ >= kTicksBeforeActing && delay_of(server) * kSpeedRatio <= delay_ &&
-         (is_stuck() || !was_slow_lately(server));
+  return slow_ticks_ >= kTicksBeforeActing && is_still_waiting() &&
+         delay_of(server) * kSpeedRatio <= delay_ && (is_stuck() || !was_slow_lately(server));
+}
+
+// The quartile stays high for over a second after a bad spell. A hand-over would then mend nothing,
+// and would put all this server's work on peers that have their own.
+bool SlowServerDetector::is_still_waiting() const {
+  for (size_t age = 1; age <= kTicksOfPresent; age++) {
+    if (waits_[(ticks_ - age) % waits_.size()] >= settings_.slow_delay) return true;
+  }
+  return false;
 }
 
 void SlowServerDetector::receive(PeerId from, const pb::Slowness& slowness) {
