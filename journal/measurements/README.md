@@ -6,6 +6,7 @@
 |---|---|
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, beside the limit: its phases, its tails, and what the machines were doing |
 | [fleet-with-page-files](fleet-with-page-files.md) | Release 0.11.0 at full size: 6M borne, a killed zone, and why leaders set the limit |
+| [cost-idle-and-crowd](cost-idle-and-crowd.md) | Release 0.11.0 beside 0.8.0: a call's cost against the prototype, an idle client, and 2,000 clients that arrive at once |
 | [fleet-with-flat-calls](fleet-with-flat-calls.md) | The same for 0.10.0: why flat calls alone collapsed, what it bears now, and convoys beside gaps |
 | [convoys-on-one-machine](convoys-on-one-machine.md) | Relays that ask their clients for calls, beside longer gaps |
 | [few-links-on-fleets](few-links-on-fleets.md) | What 100 machines made of those two |
