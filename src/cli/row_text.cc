@@ -9,6 +9,7 @@
 #include <charconv>
 
 #include "base/keys.h"
+#include "base/text.h"
 #include "cli/failure.h"
 
 namespace roamtree::cli {
@@ -50,7 +51,7 @@ bool has_hidden_character(std::string_view text) {
                                "\u2060",
                                "\ufeff",
                                "\u00ef\u00bb\u00bf"};
-  return !std::ranges::all_of(text, absl::ascii_isascii) &&
+  return !is_ascii(text) &&
          std::ranges::any_of(kHidden, [&](const char* one) { return text.find(one) != text.npos; });
 }
 
