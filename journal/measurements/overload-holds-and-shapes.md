@@ -35,7 +35,7 @@ Four servers and 14 clients ran `onsale` at 400,000 a second. The builds took tu
 | Calls over 200 ms | 234,000; 480,000 | 108,000; 107,000 | 82 |
 
 That is the spread of [the earlier runs](../waking-reads.md#measurements), 68 to 1,033 ms at 500,000. The last column had no run of the others beside it, so it does not show that 755e22bb is slower.
-In its profile the servers were idle for 9% of those two seconds, and no function took over 6%. Every replica must rewrite every leaf, so only treating an ended row as absent before its erasure would cure this.
+In its profile the servers were idle for 9% of those two seconds, and no function took over 6%. Every replica must rewrite every leaf, so the likeliest cure is still to treat an ended row as absent before its erasure.
 
 ## Twelve shapes
 
@@ -57,4 +57,4 @@ This is a short form of the test, and a harsher one. The rate is 45% of what the
 | 881011 | 186,000 | 10 | 11 | A fill at random, with 64% writes |
 | 881012 | 272,000 | 339,000 calls failed | **333 (12)** | Two queues, and a hot set that slides |
 
-**Seven pass, where eleven should.** Two of the five failures are of one second, which may be the machine. The other three have heat that runs through the keys, and 881005 and 881006 did worse than in 0.8.0. None was traced or repeated.
+**Seven pass, where eleven should.** Two of the five failures are of one second, which may be the machine. The other three have heat that runs through the keys, and 881005 and 881006 did worse than in 0.8.0. None was traced or repeated, and the guard for moving heat has been deleted since.
