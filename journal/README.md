@@ -125,6 +125,7 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [cold-keys](cold-keys.md) | What a leaf costs that is not in the cache |
 | [store-layouts](store-layouts.md) | A plain file against differences, in a prototype |
 | [id-generations](id-generations.md) | Callers' request IDs in generations, and moves of ranges that have many |
+| [cost-of-ids](cost-of-ids.md) | What holds and IDs add to a write, checksums that wait for a checkpoint, and why no move takes the rest of another's range |
 | [cost-of-a-read](cost-of-a-read.md) | Descents in turn, and what did not pay |
 | [passing-an-operation-on](passing-an-operation-on.md) | A relay's cost, and why the wire stays Protocol Buffers |
 | [cost-of-a-call](cost-of-a-call.md) | Fewer wake-ups and instructions in a client |
@@ -158,6 +159,7 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [scouts](scouts.md) | A scan or a take that meets empty branches has those ahead looked at all at once |
 | [sampled-trace](sampled-trace.md) | A sample of calls is traced through client, relay and home, and no clocks need agree |
 | [waking-reads](waking-reads.md) | Reads sleep until their leaf has been erased or loaded |
+| [bulk-jobs](bulk-jobs.md) | Loads, dumps and backups on all groups at once; the pace of copies; bounded plans |
 | [bulk-yields](bulk-yields.md) | A load or a dump yields to others' short calls |
 
 | Testing and the code | |

@@ -1,6 +1,7 @@
 #include "cli/instant_loader.h"
 
 #include "cli/eraser.h"
+#include "cli/lane_cutter.h"
 #include "net/system_clock.h"
 
 namespace roamtree::cli {
@@ -42,7 +43,13 @@ std::string load_instant(JobOwner& owner, CheckedBackup& backup, const KeyRanges
   };
   Stored stored;
   try {
-    stored = store_rows(client, next_row, replaces ? LoadMode::kOverwrite : LoadMode::kIfAbsent);
+    LaneLoader loader(client, replaces ? LoadMode::kOverwrite : LoadMode::kIfAbsent);
+    if (const auto unsound = store_in_order(loader, next_row, backup.bytes())) {
+      if (loader.answered_rows() == 0) throw Failure(*unsound);
+      throw Failure(Outcome::kUnknown, fmt::format("Only the first {} rows were stored: {}",
+                                                   loader.answered_rows(), unsound->what()));
+    }
+    stored = loader.stored();
   } catch (const Failure& failure) {
     if (erased == 0 || failure.exit_code == static_cast<int>(Outcome::kUnknown)) throw;
     throw interrupted(failure.what());
