@@ -49,6 +49,7 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [copied-clients](copied-clients.md) | Clients that are forked, or cloned with their machine |
 | [travelling-operations](travelling-operations.md) | `claim`, `take` and `delete-range` as chains of ordinary writes |
 | [contended-purchases](contended-purchases.md) | Writes across groups wait in the order of their keys, and share their turns at a hot one |
+| [hot-key-first](hot-key-first.md) | A client has a contended key's home decide its writes, and the plan leaves that key where it is |
 | [shared-prepares](shared-prepares.md) | The parts of many writes go as one, and a claim passes full leaves at once |
 | [absent-keys](absent-keys.md) | `insert-any`, claims apart, and preparing keys that do not exist |
 | [several-keys-interfaces](several-keys-interfaces.md) | The new operations in the command, C and Python, and what each costs there |
@@ -124,6 +125,7 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [cold-keys](cold-keys.md) | What a leaf costs that is not in the cache |
 | [store-layouts](store-layouts.md) | A plain file against differences, in a prototype |
 | [id-generations](id-generations.md) | Callers' request IDs in generations, and moves of ranges that have many |
+| [cost-of-ids](cost-of-ids.md) | What holds and IDs add to a write, checksums that wait for a checkpoint, and why no move takes the rest of another's range |
 | [cost-of-a-read](cost-of-a-read.md) | Descents in turn, and what did not pay |
 | [passing-an-operation-on](passing-an-operation-on.md) | A relay's cost, and why the wire stays Protocol Buffers |
 | [cost-of-a-call](cost-of-a-call.md) | Fewer wake-ups and instructions in a client |
@@ -131,7 +133,7 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [signal](signal.md) | The one measure of load, and the price of a process's time |
 | [openings](openings.md) | Where the time of an opening goes, and what shortens it |
 | [shared-leads](shared-leads.md) | A gathered leader that stays full gives half of its groups to an idle member |
-| [moving-heat](moving-heat.md) | An appended tail is told from a hot range, even behind a long backlog |
+| [moving-heat](moving-heat.md) | A tail that is too much for its home moves on, and why holding it still was taken out |
 | [a-lost-zone](a-lost-zone.md) | Where a lost zone's leaders and relays go, and how soon |
 | [cold-start](cold-start.md) | Where a cold start's time goes, relays that went on leading, and a crowd that was not counted |
 | [full-relays](full-relays.md) | A client leaves a full relay by itself, and never follows a move to a silent one |
@@ -157,6 +159,7 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [scouts](scouts.md) | A scan or a take that meets empty branches has those ahead looked at all at once |
 | [sampled-trace](sampled-trace.md) | A sample of calls is traced through client, relay and home, and no clocks need agree |
 | [waking-reads](waking-reads.md) | Reads sleep until their leaf has been erased or loaded |
+| [bulk-jobs](bulk-jobs.md) | Loads, dumps and backups on all groups at once; the pace of copies; bounded plans |
 | [bulk-yields](bulk-yields.md) | A load or a dump yields to others' short calls |
 
 | Testing and the code | |
