@@ -64,6 +64,8 @@ The builds before and after took turns, but the third run after, and the only on
 
 `checkout` was worse in both runs. No server was over 80% busy, so the clients' two cores were probably the limit. With 150,000 offered both builds served all, at 40 and 43 µs each, and medians of 11 and 24 ms.
 
+In two later pairs of runs of 4 s, with 1,000 buyers on new clusters, `buy --transfers` made 83,000 and 90,000 before, and 81,000 and 95,000 after. `buy --counter` made 23,000 and 30,000 before, and 29,000 and 38,000 after.
+
 | Change | Its own gain |
 |---|---|
 | The client puts the hot key first | With new servers and a counter last at 20,000, the old client had a median of 230 ms and 123 failures, and the new one 6 ms and none, in one run each. At 25,000 the old client also served all, at 159 ms. So it is shown to gain time, but not rate |
