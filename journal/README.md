@@ -125,7 +125,7 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [cold-keys](cold-keys.md) | What a leaf costs that is not in the cache |
 | [store-layouts](store-layouts.md) | A plain file against differences, in a prototype |
 | [id-generations](id-generations.md) | Callers' request IDs in generations, and moves of ranges that have many |
-| [cost-of-ids](cost-of-ids.md) | What holds and IDs add to a write, checksums that wait for a checkpoint, and why no move takes the rest of another's range |
+| [cost-of-ids](cost-of-ids.md) | What holds and IDs add to a write, checksums that wait for a checkpoint, and a cure for crumbs that was taken back |
 | [cost-of-a-read](cost-of-a-read.md) | Descents in turn, and what did not pay |
 | [passing-an-operation-on](passing-an-operation-on.md) | A relay's cost, and why the wire stays Protocol Buffers |
 | [cost-of-a-call](cost-of-a-call.md) | Fewer wake-ups and instructions in a client |

@@ -98,7 +98,7 @@ class Mover {
   Instant turn(Instant now);
 
   bool is_moving_to(GroupId target) const { return moves_.contains(target); }
-  // Whether the position is in a move at any stage, or in the rest of a range that goes after one.
+  // Whether the position is in a move, at any stage.
   bool is_leaving(Position at) const;
   // Whether the position is in a move that its operations must wait for.
   bool is_held(Position at) const;
