@@ -5,7 +5,8 @@
 | Figures | |
 |---|---|
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, beside the limit: its phases, its tails, and what the machines were doing |
-| [fleet-with-page-files](fleet-with-page-files.md) | Release 0.11.0 at full size: 6M borne, a killed zone, and why leaders set the limit |
+| [fleet-with-shared-leads](fleet-with-shared-leads.md) | Release 0.11.0 at full size: 8.25M borne, cold starts, and what stands in the way |
+| [fleet-with-page-files](fleet-with-page-files.md) | An earlier build of it: 6M borne, a killed zone, and why leaders set the limit |
 | [cost-idle-and-crowd](cost-idle-and-crowd.md) | Release 0.11.0 beside 0.8.0: a call's cost against the prototype, an idle client, and 2,000 clients that arrive at once |
 | [fleet-with-flat-calls](fleet-with-flat-calls.md) | The same for 0.10.0: why flat calls alone collapsed, what it bears now, and convoys beside gaps |
 | [overload-holds-and-shapes](overload-holds-and-shapes.md) | Twice what is borne, holds that end at once, and twelve new shapes, beside 0.8.0 |
