@@ -40,3 +40,10 @@ The slowest call, and the p99 of the calls that began in each tenth of a second 
 - A zone that loses its power closes no link, so its relays are still replaced after five reports. After two, they are sent no clients.
 - If the planner is lost too, its successor listens for five reports before it changes anything.
 - A link that is merely reset costs a relay its place. Its clients go to another, and no call fails.
+
+## A set with no fit survivor
+
+On a later fleet (95aa7e7c) the same kill at 6M failed 407,925 calls in four seconds, where 3e478403 had failed none. That is about what one replica set is asked in that time, and one set stood out.
+Its leader was killed. One survivor was losing over a quarter of its machine to the host, and the other was then chosen to replace a relay. Each of its groups had three elections, and ended on the relay.
+No logs were kept. We infer that the relay won, handed the groups on by the rule above, and got them back because the other was slow.
+The planner should not make a relay of a set's only fit survivor. That was not built.

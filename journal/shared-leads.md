@@ -50,6 +50,7 @@ Commit 2c6346d8 ran on 100 machines. It shared any number of sets at once, if th
 The hosts took about as much in all of them. No logs were kept, so the cause of the last three is inferred. New clients met leaders that were all gathered and all full, and every set was shared in the same moment, before the relays' figures could object.
 The hand-overs' backlogs made leaders fuller than any relay, and so earned them second helpers. That came close to spreading all leaders, which had failed at 9M before.
 Hence the pace, and a fixed limit for the relays.
+With those, on the next fleet (95aa7e7c), no sample showed more than 58 leaders or 13 changes of leader a second, outside the loss of a zone. A run at 7M after one at 9M did not collapse. Sharing was not turned off there for comparison.
 
 ## What is left
 
