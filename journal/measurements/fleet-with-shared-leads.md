@@ -69,7 +69,7 @@ The release differs from that commit by [one revert](../cost-of-ids.md), which t
 **With a ramp, 0.11.0 bore 8.25M, and 0.8.0 bore 3.75M but not 4.5M.** That is 2.2 times, and at least 1.8. No higher rate was tried with a ramp, but the writes' median had reached 49 ms.
 The ramp was chosen after the first runs had failed, and both builds got it. The floor's p99 was far over 35 ms, so this fleet cannot tell whether 50 ms could be met.
 
-- **A cold start at the whole rate fails calls.** Four of five runs of 30 s or more that began so, at 6M and above, failed calls, and each timed out only in its first four seconds. A cluster at rest drops its relays and spreads its leaders, and so begins at its worst.
+- **A cold start at the whole rate fails calls.** Four of five runs of 30 s or more that began so, at 6M and above, failed calls, and the worst seconds of each were its first four. Failures are not counted by the second. A cluster at rest drops its relays and spreads its leaders, and so begins at its worst.
   The earlier fleets failed fewer in such starts. Whether that is chance or the [clients' new rule](../cold-starts.md) is not known.
 - **Paced sharing did not collapse.** The cold start at 9M stopped timing out after 4 s, with 62 leaders and 30 relays, and the next run bore 7M. That is one run.
 - **The killed zone failed calls for 4 s,** where the last fleet's failed none. By the servers' counters they were one replica set's. Its leader died, one survivor was losing over a core to its host, and the other was made a relay, so its groups had three elections each.
