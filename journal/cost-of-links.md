@@ -25,6 +25,8 @@ Two thirds of the search's samples had been on the load of the next field's tag.
 
 `openssl speed` on blocks of 16 kB gave 2.5 and 3.5 GB/s for AES-128-GCM in 3.0.19, and 12.5 in 4.0.1. Three pairs of whole runs with 3.0 and 3.6 did not show the gain through the noise: servers spent 5.3 to 5.6 µs on a call with one, and 5.3 to 5.7 with the other.
 
+We guessed that a higher priority would keep a relay's loop on its core. It did not: on a fleet at 9M, the median relay waited for 0.13 of the time both with its loop at niceness −10 and in the run before it. Both of those runs were overloaded.
+
 ## Not built
 
 | Idea | Reckoned gain in a relay | Why not |
