@@ -83,3 +83,11 @@ The checker allows 20 million steps. It then decided 40 new timings of each of t
 
 What an unknown claim or take passed over, and that two different unknown takes or range deletes with one request ID do not both run.
 A sold-out claim costs a sighting for each run of its spans, so histories with very many of those over large spans are slow.
+
+## Loads and delete-ranges beside counts
+
+Seed 5 of `five-pairs`, and of `lasting-loss-of-large-packets`, was undecided on 95aa7e7c after 20 million steps. In each the search stuck at a count, over keys that a delete-range of some 70 to 100 ms was erasing; in the first, a load overlapped too.
+Such a call writes each key at an instant of its own, and a count blames all its keys, so the search had to guess a subset. The simulator's hints covered only writes of unknown outcome.
+
+Now, if a round of searches decides nothing, each key of a load or delete-range that is done is narrowed to the moment at which a server applied it. Both histories then have an order, so both were right. For the second that took under a second, where the whole first round takes 8 to 10.
+The narrowed interval lies within the call's own, so any order that is found is one of the whole history, and a wrong hint hides nothing. It is tried last, so every history that was decided in its first round is searched as before.

@@ -64,6 +64,19 @@ bool some_guess_finds_an_order(const History& history, const JointHistory& keys,
       kGuesses, [&](Guess guess) { return has_likely_order(history, keys, guess, steps); });
 }
 
+// `hinted` has a history for each delay, or none.
+bool has_order_with_bulk_writes_dated(const History& history, std::span<const Request> requests,
+                                      const JointHistory& keys,
+                                      std::span<const JointHistory> hinted, uint64_t steps) {
+  for (size_t place = 0; place < kDelaysOfHints.size(); place++) {
+    const std::optional<JointHistory> dated = with_bulk_writes_dated(
+        history, requests, hinted.empty() ? keys : hinted[place], kDelaysOfHints.at(place));
+    if (!dated) return false;
+    if (some_guess_finds_an_order(history, *dated, steps)) return true;
+  }
+  return false;
+}
+
 std::optional<Violation> check_together(const History& history, std::span<const Request> requests,
                                         JointHistory keys, const CheckSettings& settings) {
   std::vector<JointHistory> hinted;
@@ -92,6 +105,9 @@ std::optional<Violation> check_together(const History& history, std::span<const 
     }
     if (result.answer == Answer::kImpossible) {
       return name_violation(history, keys, only_keys(keys, result.suspects));
+    }
+    if (has_order_with_bulk_writes_dated(history, requests, keys, hinted, steps)) {
+      return std::nullopt;
     }
     if (steps == settings.steps_per_key) break;
   }

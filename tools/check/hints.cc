@@ -60,4 +60,25 @@ std::optional<JointHistory> narrowed_by_hints(const History& history,
   return narrowed;
 }
 
+std::optional<JointHistory> with_bulk_writes_dated(const History& history,
+                                                   std::span<const Request> requests,
+                                                   JointHistory keys, Duration delay) {
+  absl::flat_hash_map<uint32_t, std::vector<Effect>> by_call;
+  for (const Request& request : requests) {
+    const Kind kind = history.calls[request.call].kind;
+    if (request.end == kNever || (kind != Kind::kLoad && kind != Kind::kDeleteRange)) continue;
+    if (auto effects = effects_of(history, request)) by_call[request.call] = std::move(*effects);
+  }
+  if (by_call.empty()) return std::nullopt;
+  for (JointAccess& access : keys.accesses) {
+    const auto effects = by_call.find(access.call);
+    if (effects == by_call.end() || access.is_optional() || access.is_read()) continue;
+    const Instant at = time_of(access, effects->second, keys);
+    if (at > access.end) continue;
+    access.start = at;
+    access.end = std::min(access.end, at + delay);
+  }
+  return keys;
+}
+
 }  // namespace roamtree::check

@@ -19,4 +19,11 @@ std::optional<JointHistory> narrowed_by_hints(const History& history,
                                               std::span<const Request> requests,
                                               const JointHistory& keys, Duration delay);
 
+// A load or a delete-range that is done has written each key at some instant of its own. If two
+// overlap, counts make their order on each key a puzzle. This narrows each such access to the
+// `delay` after its effect, within its own interval. Empty if none has a hint.
+std::optional<JointHistory> with_bulk_writes_dated(const History& history,
+                                                   std::span<const Request> requests,
+                                                   JointHistory keys, Duration delay);
+
 }  // namespace roamtree::check
