@@ -120,3 +120,20 @@ The search does not descend below its first step, so what that cluster bore is u
 
 With `--workload uniform` and long runs of only 20 s, 9b24df91 bore 84,000 and 88,000, and 22332d3d bore 249,000 and 276,000.
 The second search of 22332d3d was cut off by a time limit, at 243,000 or less. It left a server running, which spoilt the third run of 9b24df91.
+
+## The final release, beside 0.8.0
+
+The same row, method and kind of machine, with a search that descends if its first step misses. It began at 330,000 for 9b24df91, and at 800,000 for 95aa7e7c. No answer was wrong.
+
+| Run | Borne | p50 | p99 | Servers' and client's µs for a call | Disk, GiB | The two short steps that missed |
+|---|---|---|---|---|---|---|
+| 9b24df91 | 363,000 | 22 / 27 | 392 / 314 | 14.1; 14.6 | 10.7 | 396,000 by its median; 475,000 failed 26,670 calls |
+| 95aa7e7c | 880,000 | 25 / 33 | 75 / 84 | 4.9; 4.1 | 14.1 | **960,000 failed 180,931;** 1,152,000 failed 71 |
+| 9b24df91 | 363,000 | 21 / 26 | 210 / 190 | 14.4; 14.7 | 10.6 | 396,000 failed 1,874; 475,000 failed 113,720 |
+| 95aa7e7c | 1,056,000 | 35 / 44 | 164 / 154 | 4.9; 4.0 | 14.0 | 1,152,000 by its median; 1,382,000 failed 1.1M |
+| 9b24df91 | 363,000 | 17 / 21 | 164 / 168 | 13.9; 14.4 | 10.7 | 396,000 failed 103,227; 475,000 failed 5,574 |
+| 95aa7e7c | 880,000 | 35 / 44 | 116 / 122 | 5.8; 4.6 | 14.0 | 960,000 by its median; 1,152,000 failed 9,551 |
+
+The medians differ by 2.4 times, and both are lower than in the table above. The two builds of 0.11.0 did not run side by side, so it is not known whether the later one is slower.
+Every search held its first long run, which is a tenth above its best step. So each figure is a lower bound, on a grid with steps of a fifth.
+The failures at 960,000 were not traced. The host took almost nothing in that search, and its next step, a fifth higher, failed far fewer.
