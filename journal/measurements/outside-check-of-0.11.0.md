@@ -1,6 +1,6 @@
 # The outside check of 0.11.0
 
-**Result.** In 21 runs that passed, nothing was lost and no answer was wrong. Two others failed, both by a fault of the check.
+**Result.** [The last check](#the-last-check) is of the release as a whole. Before it, in 21 runs that passed, nothing was lost and no answer was wrong. Two others failed, both by a fault of the check.
 Fifteen of them were made by `all`, in four parts, with 15.5 million calls under 475 faults. Each part exited with 0: 90 promises held, and 20 were not exercised. The control and the falsified answers failed, as they must.
 The last five were of 80e43467. [Twelve more runs](#the-other-twelve-runs) found one fault, which is fixed. The machine had a load of 20 to 77.
 Somebody who wrote none of the page files, the purchases, the gateway or the changes to calls made the runs, and read those changes.
@@ -58,7 +58,31 @@ The same traffic, with no faults and on ten idle cores, had a median of 6 ms at 
 Two more runs shared half a minute in which 200 to 650 threads were runnable on 22 cores, and a server took 3.8 s to start. An upgrade from 0.8.0 (720933) stalled keys for up to 22 s, and broke O3 and G50. Interrupted restores with a standby (644294) broke G50 once.
 No answer was wrong. On ten idle cores the same upgrade passed, and that step's longest stall was 0.03 s.
 
-## The two failures
+## The last check
+
+It was of b7da630a, on 32 cores, with the whole of `all`, the seven reproductions and 10,000 new seeds from 67000001 side by side. P1 to P7 passed.
+
+**Nothing was lost and no answer was wrong, but `all` did not pass.** Its 25 runs made 34.4 million calls under 1,085 faults, with three upgrades from 0.8.0. Twenty-four passed, `sleepers` and `large` among them.
+
+`conversion` (144419) broke G50, with four findings at one moment. After the eighth interruption of all servers, `status` said healthy, and a write of the key in the first finding succeeded 0.05 s later.
+But a read of it was refused 0.7 s after that, at the same instant as a write on its gateway that had been sent during the outage. A gateway refuses what waits behind a refusal, and the check counts that as a stall. The check has not been changed, and the run was not repeated.
+
+**The seeds had not ended when this was written.** They had passed 67003951, with two failures.
+
+### Seed 67000886
+
+It fails at its last step: `verify` cannot vouch for one replica of group 5, which is behind for the last 30 s. Every answer was right, and every key had been read and written after the faults.
+That group's room for request IDs, which the simulator shrinks, is full. Slices of branches are offered to it all the same, and it refuses 1,475 of them in the run. Each refusal is a log entry with the whole slice, and each offer seals its keys for a moment.
+Its leader sends that replica a steady 280 kB/s with no client at work, so those entries are probably what keeps it behind. On 1087836a the seed fails with the same sentence, for another group.
+
+**That is open,** and in the README. The target should decline when it is asked, before the seal, or the source should wait after such a refusal. Neither has been tried. To see it, run `roamtree-sim --seed 67000886 --probes`.
+
+### Seed 67003951
+
+It fails at its last step too. A server is lost for good, and the planner is still moving replicas when `verify` runs. That rightly says that it has left out two copies, and the simulator takes that for a failure. Every answer was right.
+Replicas had been moving for at least 18 s, and it is not known when they would have come to rest. The seed passes on 1087836a, which takes another course.
+
+## The two failures among the first runs
 
 | Run | What broke | Who was wrong |
 |---|---|---|
