@@ -62,12 +62,12 @@ No answer was wrong. On ten idle cores the same upgrade passed, and that step's 
 
 It was of b7da630a, on 32 cores, with the whole of `all`, the seven reproductions and 10,000 new seeds from 67000001 side by side. P1 to P7 passed.
 
-**Nothing was lost and no answer was wrong, but `all` did not pass.** Its 25 runs made 34.4 million calls under 1,085 faults, with three upgrades from 0.8.0. Twenty-four passed, `sleepers` and `large` among them.
+**`all` found no loss and no wrong answer, but did not pass.** Its 25 runs made 34.4 million calls under 1,085 faults, with three upgrades from 0.8.0. Twenty-four passed, `sleepers` and `large` among them.
 
 `conversion` (144419) broke G50, with four findings at one moment. After the eighth interruption of all servers, `status` said healthy, and a write of the key in the first finding succeeded 0.05 s later.
 But a read of it was refused 0.7 s after that, at the same instant as a write on its gateway that had been sent during the outage. A gateway refuses what waits behind a refusal, and the check counts that as a stall. The check has not been changed, and the run was not repeated.
 
-**The seeds had not ended when this was written.** They had passed 67003951, with two failures.
+**The seeds had not ended when this was written.** They had passed 67007021, with three failures. In the third, an `atomic` found a hold that had ended 3.2 ms earlier. That one is not traced.
 
 ### Seed 67000886
 
