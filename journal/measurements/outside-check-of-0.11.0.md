@@ -67,7 +67,9 @@ It was of b7da630a, on 32 cores, with the whole of `all`, the seven reproduction
 `conversion` (144419) broke G50, with four findings at one moment. After the eighth interruption of all servers, `status` said healthy, and a write of the key in the first finding succeeded 0.05 s later.
 But a read of it was refused 0.7 s after that, at the same instant as a write on its gateway that had been sent during the outage. A gateway refuses what waits behind a refusal, and the check counts that as a stall. The check has not been changed, and the run was not repeated.
 
-**The seeds had not ended when this was written.** They had passed 67007021, with three failures. In the third, an `atomic` found a hold that had ended 3.2 ms earlier. That one is not traced.
+The other 109 promises held, and the control and every falsified answer failed, as they must. It all took 21 minutes.
+
+**Of the seeds, 9,996 passed,** and they reached all 344 rare paths. None of the four failures lost a write, and none is fixed.
 
 ### Seed 67000886
 
@@ -81,6 +83,17 @@ Its leader sends that replica a steady 280 kB/s with no client at work, so those
 
 It fails at its last step too. A server is lost for good, and the planner is still moving replicas when `verify` runs. That rightly says that it has left out two copies, and the simulator takes that for a failure. Every answer was right.
 Replicas had been moving for at least 18 s, and it is not known when they would have come to rest. The seed passes on 1087836a, which takes another course.
+
+### Seed 67007021
+
+An `atomic` of two gets, in one group, found holds 3.2 ms after their end. It began at 6.162 s, and its entry was stamped 6.151. The entries around it were 11 to 22 ms behind their calls' starts, after several restarts and a power cut.
+So the group's time was behind the right one. Why it was has not been traced. The history is linearizable, and the guarantee of 100 ms held, but [the manual](../../docs/time.md#when-a-hold-ends) says that a write finds a hold absent from its expiry time on.
+**That is open,** and in the README. The seed passes on 1087836a, which takes another course; the code that keeps a group's time is the same there.
+
+### Seed 67008878
+
+A group stopped until a rescue. It was changing a member, and one of its four replicas had just been rebuilt from a snapshot. Another's disk was then rolled back, while a third lost its power.
+`status` called the first two copies doubtful, and asked for the rescue. Whether the rebuilt one had to count as doubtful has not been traced. The history is linearizable. It takes several faults at once, and stays open.
 
 ## The two failures among the first runs
 
