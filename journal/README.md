@@ -49,6 +49,7 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [copied-clients](copied-clients.md) | Clients that are forked, or cloned with their machine |
 | [travelling-operations](travelling-operations.md) | `claim`, `take` and `delete-range` as chains of ordinary writes |
 | [contended-purchases](contended-purchases.md) | Writes across groups wait in the order of their keys, and share their turns at a hot one |
+| [hot-key-first](hot-key-first.md) | A client has a contended key's home decide its writes, and the plan leaves that key where it is |
 | [shared-prepares](shared-prepares.md) | The parts of many writes go as one, and a claim passes full leaves at once |
 | [absent-keys](absent-keys.md) | `insert-any`, claims apart, and preparing keys that do not exist |
 | [several-keys-interfaces](several-keys-interfaces.md) | The new operations in the command, C and Python, and what each costs there |
@@ -105,11 +106,13 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [gathered-leaders](gathered-leaders.md) | One leader for each set of members, on the machine that loses least time |
 | [slow-relays](slow-relays.md) | Clients leave a slow relay within two seconds |
 | [flat-client](flat-client.md) | A call is a slot at its client, and becomes an object in place |
+| [cold-starts](cold-starts.md) | A few old calls are no overload, and what the fleet's failed calls had in common |
 | [fair-windows](fair-windows.md) | Clients share a congested home by their queues, and one slow range refuses nothing early |
 | [sampled-policy](sampled-policy.md) | Only a sample of reads is put to the policy while no mirror pays |
 | [flat-waiting](flat-waiting.md) | Calls wait flat, and an overload is judged by how long they have waited |
 | [sending-thread](sending-thread.md) | A second thread wrote a busy server's packets, until flat calls made it needless |
 | [cost-of-a-turn](cost-of-a-turn.md) | The waits of a relayed call, links that take turns, and spinning |
+| [cost-of-links](cost-of-links.md) | The cipher, copies and cache misses in a relay's loop |
 | [takeovers](takeovers.md) | Followers replace a silent leader within its lease |
 | [cold-clients](cold-clients.md) | Routes in linear time, which did not mend the cold start |
 | [moves-on-noise](moves-on-noise.md) | Only load that lasts, and does not shrink, moves a range |
@@ -122,13 +125,15 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [cold-keys](cold-keys.md) | What a leaf costs that is not in the cache |
 | [store-layouts](store-layouts.md) | A plain file against differences, in a prototype |
 | [id-generations](id-generations.md) | Callers' request IDs in generations, and moves of ranges that have many |
+| [cost-of-ids](cost-of-ids.md) | What holds and IDs add to a write, checksums that wait for a checkpoint, and a cure for crumbs that was taken back |
 | [cost-of-a-read](cost-of-a-read.md) | Descents in turn, and what did not pay |
 | [passing-an-operation-on](passing-an-operation-on.md) | A relay's cost, and why the wire stays Protocol Buffers |
 | [cost-of-a-call](cost-of-a-call.md) | Fewer wake-ups and instructions in a client |
 | [event-loop](event-loop.md) | epoll against Asio and io_uring |
 | [signal](signal.md) | The one measure of load, and the price of a process's time |
 | [openings](openings.md) | Where the time of an opening goes, and what shortens it |
-| [moving-heat](moving-heat.md) | An appended tail is told from a hot range, even behind a long backlog |
+| [shared-leads](shared-leads.md) | A gathered leader that stays full gives half of its groups to an idle member |
+| [moving-heat](moving-heat.md) | A tail that is too much for its home moves on, and why holding it still was taken out |
 | [a-lost-zone](a-lost-zone.md) | Where a lost zone's leaders and relays go, and how soon |
 | [cold-start](cold-start.md) | Where a cold start's time goes, relays that went on leading, and a crowd that was not counted |
 | [full-relays](full-relays.md) | A client leaves a full relay by itself, and never follows a move to a silent one |
@@ -154,6 +159,7 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [scouts](scouts.md) | A scan or a take that meets empty branches has those ahead looked at all at once |
 | [sampled-trace](sampled-trace.md) | A sample of calls is traced through client, relay and home, and no clocks need agree |
 | [waking-reads](waking-reads.md) | Reads sleep until their leaf has been erased or loaded |
+| [bulk-jobs](bulk-jobs.md) | Loads, dumps and backups on all groups at once; the pace of copies; bounded plans |
 | [bulk-yields](bulk-yields.md) | A load or a dump yields to others' short calls |
 
 | Testing and the code | |

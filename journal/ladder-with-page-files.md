@@ -67,6 +67,21 @@ Three servers with two cores each and one shared disk, 30 million rows of 128 by
 
 No call that was sent failed. Release 0.8.0 served 18,000, and stalled for seconds.
 
+## A cold page cache
+
+Three servers with two cores each had 3 million rows of 128 bytes, and `--memory-mib 192 --cache-mib 16`. `dd iflag=nocache` dropped their stores from the page cache five times a second, which left 34 to 53 MB of 1,200 in it.
+Other work kept the disk and the other cores busy. Steps lasted 4 to 10 s, and each client had at most 50,000 calls open.
+
+| Offered | Served | p99 in ms | The idle disk's limit |
+|---|---|---|---|
+| 20,000 gets, three runs | All | 9, 16, 6 | |
+| 240,000 gets, three runs | 103,000, 164,000, 141,000 | 1,200 to 2,500 | 130,000 reads a second |
+| 5,000 puts | All | 9 | |
+| 40,000 puts | 12,000, and 33 timed out | 3,200 | 20,000, if each page is read first |
+
+Release 0.8.0 took turns with it, but **its gets cannot be compared**. It maps its files, so 420 to 700 MB stayed cached, and it served 116,000, 240,000 and 240,000.
+Even so, its p99 at 5,000 puts was 1,065 ms, and of 40,000 it served 3,100, while 87,000 timed out. No answer was wrong in either.
+
 ## Failed calls in an upgrade with kills
 
 A run of the conversion with kills had failed 3,334 calls, and left no record. So three servers with 12 million keys went from 0.10.0 to page files under 10,000 calls a second, and were killed nine times, twice during conversions, each time once the cluster was healthy.
@@ -102,3 +117,23 @@ The whole row, for 65 s, on a machine that ran nothing else. The builds took tur
 
 The medians differ by 2.7 times. But the first search for 22332d3d found nothing: its first step, of 800,000 just after the load, had a median over 50 ms, and its second failed 9,600 calls.
 The search does not descend below its first step, so what that cluster bore is unknown. The cause was not traced.
+
+With `--workload uniform` and long runs of only 20 s, 9b24df91 bore 84,000 and 88,000, and 22332d3d bore 249,000 and 276,000.
+The second search of 22332d3d was cut off by a time limit, at 243,000 or less. It left a server running, which spoilt the third run of 9b24df91.
+
+## The final release, beside 0.8.0
+
+The same row, method and kind of machine, with a search that descends if its first step misses. It began at 330,000 for 9b24df91, and at 800,000 for 95aa7e7c. No answer was wrong.
+
+| Run | Borne | p50 | p99 | Servers' and client's µs for a call | Disk, GiB | The two short steps that missed |
+|---|---|---|---|---|---|---|
+| 9b24df91 | 363,000 | 22 / 27 | 392 / 314 | 14.1; 14.6 | 10.7 | 396,000 by its median; 475,000 failed 26,670 calls |
+| 95aa7e7c | 880,000 | 25 / 33 | 75 / 84 | 4.9; 4.1 | 14.1 | **960,000 failed 180,931;** 1,152,000 failed 71 |
+| 9b24df91 | 363,000 | 21 / 26 | 210 / 190 | 14.4; 14.7 | 10.6 | 396,000 failed 1,874; 475,000 failed 113,720 |
+| 95aa7e7c | 1,056,000 | 35 / 44 | 164 / 154 | 4.9; 4.0 | 14.0 | 1,152,000 by its median; 1,382,000 failed 1.1M |
+| 9b24df91 | 363,000 | 17 / 21 | 164 / 168 | 13.9; 14.4 | 10.7 | 396,000 failed 103,227; 475,000 failed 5,574 |
+| 95aa7e7c | 880,000 | 35 / 44 | 116 / 122 | 5.8; 4.6 | 14.0 | 960,000 by its median; 1,152,000 failed 9,551 |
+
+The medians differ by 2.4 times, and both are lower than in the table above. The two builds of 0.11.0 did not run side by side, so it is not known whether the later one is slower.
+Every search held its first long run, which is a tenth above its best step. So each figure is a lower bound, on a grid with steps of a fifth.
+The failures at 960,000 were not traced. The host took almost nothing in that search, and its next step, a fifth higher, failed far fewer.

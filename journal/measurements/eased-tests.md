@@ -30,12 +30,17 @@ Each was read by somebody who did not write it.
 | The gateway's tests that `MULTI`, `MSET` and `INCR` are refused | They use a command that is still lacking, and the others must now work | Accepted |
 | `test_a_stop_tells_each_command_whether_it_ran` | Its keys come in pairs, so that a pipeline is many batches | Accepted. A unit test has a stop within a batch |
 | `SequencerTest.CallsWaitForARunningWrite…` | Reads also wait for a write that waits | Stricter |
-<<<<<<< HEAD
-| W4 in the outside check: every write behind an `UNKNOWN` is refused | An unbroken run of writes may share the same `UNKNOWN`. The changelog names that break. Another connection still checks that none takes effect without those before it | Changed by the second reader, and read by the gateway's author |
+| W4 in the outside check: every write behind an `UNKNOWN` is refused | An unbroken run of writes may share the same `UNKNOWN`, unless all commands overlap. The changelog names that break. Another connection still checks that none takes effect without those before it | Changed by the second reader, and read by the gateway's author |
 | Three widths in `WindowsTest` | They follow from a narrowing of 0.8, and are still exact | Accepted |
 | The script of D22 | Its pipeline has an `INCR` behind each `SET` | Accepted. Batches had made it too quick to show the open bug |
-=======
-| W4 in the outside check: every write behind an `UNKNOWN` is refused | An unbroken run of writes may share the same `UNKNOWN`, unless all commands overlap. The changelog names that break. Another connection still checks that none takes effect without those before it | Changed by the second reader, and read by the gateway's author |
->>>>>>> next
 | `Contention.ARefusalNamesTheKey…` | It must reach a new rare path, which random runs need not, since they do so only 4 times in 600 | Accepted |
 | `test_a_damaged_store_is_rebuilt_in_the_room_that_it_had` | It waits for either warning of a full disk, and now also asserts that no snapshot has been installed yet. In 7 of 14 runs the server found room for an empty store at once, presumably in dead pages of its page files, and warned of the copy instead. It healed in all, and in 7 more with 128 KiB left on purpose | Changed by the second reader |
+| Two tests of batches in `ConversationTest` | Their pipelines begin with a write, since [no other batch writes](../pipelines-as-batches.md#a-batch-that-writes-begins-with-a-write). One had required `UNKNOWN` behind a first `REFUSED`, which broke W4 | Stricter |
+| `test_none_is_borne_far_below_the_steps` | Its cluster bears a twentieth of the first rate, and not half, which the search now finds | Accepted. The former case asserted the fault, and four new ones check the descent |
+| Three tests of full disks | Their ballast now takes the room that a server gives back. One asks that under half of the stores are converted, and not just that one is left | As strict, or stricter |
+| Keyv's test | Its workers ping after the gateway's restart, since Keyv repeats no command | Accepted. No assertion changed |
+| The tests' shared gateway | It waits for 120 s, as their commands do | Accepted. No fault is made on its cluster |
+| `test_a_scan_outlasts_pauses_of_its_link[within an answer]` | It compares the rows, with a long timeout. That nothing is asked twice is now checked with a manual clock | Accepted. That check is exact, where the count of bytes allowed 1.7 times |
+| `test_short_writes_with_long_results_fit_in_memory` | A write that times out keeps its request ID, and its repeat has twice the time | Accepted. Each answer is still a write of its own |
+| `assert_waits`, in five tests of disks | An insert may be unknown before one is refused | Accepted. The guarantees allow either, and none may succeed |
+| `BusyServers.LeaveAnAppendedTailAlone…` | Deleted with the guard that it asserted. Its successor allows no move at 0.8 of a home's means, and every call must succeed beyond them | Accepted |

@@ -304,6 +304,57 @@ TEST_F(OneSlowRange, GetsNoCallOfAnotherRangeRefused) {
   EXPECT_EQ(other.queue.size(), 20);
 }
 
+// As after an opening: a move has brought them from a slow home to one that is catching up.
+TEST_F(WindowsTest, AFewOldCallsGetNoneRefusedInAQueueThatIsServedInTime) {
+  timeout = 4s;
+  offer(5, 1s);
+  for (uint64_t serial = 1; serial <= 200; serial++) {
+    try_enter(kBusy, {.serial = serial, .timeout = timeout, .began_at = now - 3s});
+  }
+  offer(5, 600ms);
+  offer(2, 2s);
+  EXPECT_EQ(refused, 0);
+}
+
+// One call in five is for a range that serves none. The others meet a backlog that does not grow.
+class OneStuckRange : public WindowsTest {
+ protected:
+  void offer_after_a_burst_of(Duration burst) {
+    timeout = 4s;
+    offer(8, burst);
+    stuck.out = 100;
+    for (int round = 0; round < kStuckCalls; round++) {
+      windows.answered(stuck, now, /*marked=*/true, now);
+      try_enter(stuck.key, {.serial = next_serial++, .timeout = timeout}, /*is_new=*/true);
+      offer(4, kRoundTrip);
+    }
+  }
+
+  static constexpr int kStuckCalls = 1600;
+  Windows::Window& stuck = windows.window_of({GroupId{2}});
+};
+
+TEST_F(OneStuckRange, GetsNoCallRefusedWhereOthersWaitBriefly) {
+  offer_after_a_burst_of(200ms);
+  EXPECT_LT(stuck.queue.size(), 10);
+  EXPECT_EQ(refused + stuck.queue.size(), kStuckCalls);
+}
+
+TEST_F(OneStuckRange, DoesNotHideAnOverloadWhoseOtherBacklogsAreLong) {
+  offer_after_a_burst_of(1s);
+  EXPECT_LT(queued(), 100);
+}
+
+TEST_F(WindowsTest, AnOverloadOfShortTimeoutsThatMovesIsRefusedAtOnce) {
+  timeout = 1s;
+  offer(20, 2s);
+  offer(0, 100ms);
+  busy = {GroupId{2}};
+  refused = 0;
+  offer(20, 200ms);
+  EXPECT_GT(refused, 100);
+}
+
 TEST_F(WindowsTest, RefusesBeforeAShortTimeoutRunsOut) {
   timeout = 1s;
   offer(20, 1250ms);

@@ -44,6 +44,7 @@ class SlowServerDetector {
     Duration delay{};
     bool saturated = false;
     Instant heard_at{};
+    Duration worst_delay{};
     Instant suspect_until{};
   };
 
@@ -54,9 +55,10 @@ class SlowServerDetector {
   Duration measure_remoteness();
   Duration measure_farthest_majority() const;
   Duration measure_wait(Instant due, Instant last_turn, Instant now, Duration remoteness);
+  bool is_still_waiting() const;
   Duration delay_of(PeerId server) const;
   const PeerReport* fresh_report_from(PeerId server) const;
-  bool was_slow_lately(PeerId server) const;
+  Duration worst_delay_of(PeerId server) const;
   void announce();
 
   const ControlSettings& settings_;
