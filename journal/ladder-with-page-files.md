@@ -137,3 +137,17 @@ The same row, method and kind of machine, with a search that descends if its fir
 The medians differ by 2.4 times, and both are lower than in the table above. The two builds of 0.11.0 did not run side by side, so it is not known whether the later one is slower.
 Every search held its first long run, which is a tenth above its best step. So each figure is a lower bound, on a grid with steps of a fifth.
 The failures at 960,000 were not traced. The host took almost nothing in that search, and its next step, a fifth higher, failed far fewer.
+
+With `--holds --request-ids`, the searches began at 230,000 and 560,000. No answer was wrong.
+
+| Run | Borne | p50 | p99 | Servers' and client's µs for a call | Disk, GiB | Long runs that missed first | Core-seconds lost to the host |
+|---|---|---|---|---|---|---|---|
+| 9b24df91 | 196,000 | 24 / 48 | 511 / 434 | 26.1; 26.2 | 14.3 | Five, with failed calls | 349 |
+| 95aa7e7c | 502,000 | 29 / 44 | 141 / 173 | 9.2; 6.8 | 24.2 | Four, of which three failed calls | 124 |
+| 9b24df91 | 228,000 | 17 / 26 | 333 / 304 | 20.5; 17.9 | 12.8 | Two, with failed calls | 3 |
+| 95aa7e7c | 556,000 | 27 / 42 | 122 / 150 | 8.1; 5.8 | 20.9 | Two, by their medians | 2 |
+| 9b24df91 | 186,000 | 19 / 30 | 198 / 270 | 26.9; 27.4 | 14.7 | Six, with failed calls | 1,822 |
+| 95aa7e7c | 585,000 | 29 / 44 | 251 / 233 | 8.0; 5.8 | 19.1 | One, by its median | 3 |
+
+The medians differ by 2.8 times, but the host took much more from 9b24df91. **The one quiet pair differs by 2.4 times.** 95aa7e7c bore 63% of what it bore without holds and IDs, where 70% was wanted.
+The row was not run with 10 million keys.
