@@ -1,6 +1,8 @@
 #include "net/handshake_worker.h"
 
 #include <pthread.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <ctime>
 #include <utility>
@@ -38,6 +40,7 @@ std::vector<uint64_t> HandshakeWorker::take_done() {
 
 void HandshakeWorker::run() {
   pthread_setname_np(pthread_self(), "handshakes");
+  if (getenv("HN")) setpriority(PRIO_PROCESS, gettid(), atoi(getenv("HN")));
   std::vector<char> buffer(kStepBytes + TlsSession::kRecordBytes);
   while (true) {
     std::unique_lock lock(mutex_);
