@@ -105,11 +105,13 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [gathered-leaders](gathered-leaders.md) | One leader for each set of members, on the machine that loses least time |
 | [slow-relays](slow-relays.md) | Clients leave a slow relay within two seconds |
 | [flat-client](flat-client.md) | A call is a slot at its client, and becomes an object in place |
+| [cold-starts](cold-starts.md) | A few old calls are no overload, and what the fleet's failed calls had in common |
 | [fair-windows](fair-windows.md) | Clients share a congested home by their queues, and one slow range refuses nothing early |
 | [sampled-policy](sampled-policy.md) | Only a sample of reads is put to the policy while no mirror pays |
 | [flat-waiting](flat-waiting.md) | Calls wait flat, and an overload is judged by how long they have waited |
 | [sending-thread](sending-thread.md) | A second thread wrote a busy server's packets, until flat calls made it needless |
 | [cost-of-a-turn](cost-of-a-turn.md) | The waits of a relayed call, links that take turns, and spinning |
+| [cost-of-links](cost-of-links.md) | The cipher, copies and cache misses in a relay's loop |
 | [takeovers](takeovers.md) | Followers replace a silent leader within its lease |
 | [cold-clients](cold-clients.md) | Routes in linear time, which did not mend the cold start |
 | [moves-on-noise](moves-on-noise.md) | Only load that lasts, and does not shrink, moves a range |
@@ -128,6 +130,7 @@ Read [the architecture](../docs/architecture.md) first. [Some words](#words) rec
 | [event-loop](event-loop.md) | epoll against Asio and io_uring |
 | [signal](signal.md) | The one measure of load, and the price of a process's time |
 | [openings](openings.md) | Where the time of an opening goes, and what shortens it |
+| [shared-leads](shared-leads.md) | A gathered leader that stays full gives half of its groups to an idle member |
 | [moving-heat](moving-heat.md) | An appended tail is told from a hot range, even behind a long backlog |
 | [a-lost-zone](a-lost-zone.md) | Where a lost zone's leaders and relays go, and how soon |
 | [cold-start](cold-start.md) | Where a cold start's time goes, relays that went on leading, and a crowd that was not counted |
